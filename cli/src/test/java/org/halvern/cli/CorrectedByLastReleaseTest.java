@@ -72,15 +72,18 @@ class CorrectedByLastReleaseTest {
   /** An Encounter that is only now read as a stay had its ADT event retracted. */
   @Test
   void aRetractedVisitStaysOutOfEveryLoad() {
-    load("classless", "classless").succeeded();
+    load("classless", "classless", "--replace").succeeded();
     load("classless", "classless").succeeded();
     assertThat(members("\"ADT:*\"")).doesNotContain("visitor");
   }
 
   @Test
-  void itsMergeIsNotUndoneWithoutTheEvents() {
-    load("merged/Patient.ndjson", "merged").succeeded();
-    assertThat(load("unmerged", "merged").expect(2).err()).contains("undoes a merge");
+  void itsMergeIsUndoneOnlyOnceItsResourcesAreKept() {
+    assertThat(load("unmerged", "merged", "--yes").expect(2).err()).contains("one whole extract");
+    load("merged", "merged", "--replace").succeeded();
+    assertThat(members("\"SNOMED:1\"")).contains("new").doesNotContain("old");
+    load("unmerged", "merged").succeeded();
+    assertThat(members("\"SNOMED:1\"")).contains("old").doesNotContain("new");
   }
 
   @Test

@@ -89,7 +89,9 @@ record DataSetLoad(
                     options.mode(),
                     data.format(),
                     sites.size() == 1 ? "" : seed + " " + sites);
-        rows.takePlaceOf(replacedNotes);
+        if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
+          rows.takePlaceOf(replacedNotes);
+        }
         intake = read(data, notation, visitFile, shares, ids, rows);
         for (SiteShare share : shares) {
           share.finish();
@@ -165,9 +167,6 @@ record DataSetLoad(
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
     while (sinks.size() < Math.clamp(mostWriters / shares.size(), 1, Pipeline.WORKERS)) {
       sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
-    }
-    if (SourceOptions.kindOf(data) == LoadOrder.Kind.RESOURCES) {
-      SiteShare.tellOfNewSites(shares);
     }
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
       Terms terms =

@@ -130,17 +130,12 @@ final class SiteShare implements Closeable {
     };
   }
 
-  /** A new site does not know the versions, deletions and merges that earlier loads had. */
-  static void tellOfNewSites(List<SiteShare> all) throws IOException {
-    if (!all.stream().allMatch(SiteShare::wasLoaded)) {
-      for (SiteShare share : all.stream().filter(SiteShare::wasLoaded).toList()) {
-        share.spool.write(Notice.NEW_SITE.asEvent("-", 0, Details.NONE));
-      }
-    }
+  private boolean wasLoaded() {
+    return before.generation() > 0;
   }
 
-  boolean wasLoaded() {
-    return before.generation() > 0;
+  boolean wasUnloaded() {
+    return wasLoaded() && !before.holdsRows();
   }
 
   /** An earlier load may have dealt this resource, visit or stay to another site. */

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,9 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A FHIR delta changes what a stored resource was dated by. It stops, or gives what a first load
- * does. In a resource, {@code #} stands for a number: each test has a source of its own, and where
- * it deals, so many copies of its patient that some of them lie at both sites.
+ * A FHIR delta changes what a stored resource was dated by. It gives what a first load does. In a
+ * resource, {@code #} stands for a number: each test has a source of its own, and where it deals,
+ * so many copies of its patient that some of them lie at both sites.
  */
 final class ChangedLaterTest {
   private static final String PATIENT = "p#";
@@ -54,34 +53,27 @@ final class ChangedLaterTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"--site=a", "--deal"})
-  void aNewBirthStopsAtAnEventOfOverAYearBefore(String option) throws IOException {
+  void aNewBirthLeavesOutAnEventOfOverAYearBefore(String option) throws IOException {
     where = option;
     String early = result("r#", 1, "1940-01-01", "");
-    // One at a time, since any copy that lies at one site would stop them all.
-    for (int copy = 0; copy < copies(); copy++) {
-      String[] rows = {numbered(BORN, copy), numbered(early, copy)};
-      load(rows[1]).succeeded();
-      assertThat(load(rows[0]).expect(2).err()).contains("all Observation");
-      load(rows).succeeded();
-    }
+    load(early).succeeded();
+    load(BORN).succeeded();
+    assertIsFirstLoadOf(BORN, early);
   }
 
   @ParameterizedTest
   @CsvSource({"--site=a,onset", "--deal,onset", "--site=a,abatement", "--deal,abatement"})
-  void aBirthThatMovesOrGoesStopsAtAnAge(String option, String edge) throws IOException {
+  void anAgeFollowsABirthThatMovesOrGoes(String option, String edge) throws IOException {
     where = option;
     String age =
         ",'%sAge':{'value':40,'code':'a','system':'http://unitsofmeasure.org'}".formatted(edge);
     String aged = condition(edge.equals("onset") ? age : ",'onsetDateTime':'1980-01-01'" + age);
-    for (int copy = 0; copy < copies(); copy++) {
-      String row = numbered(aged, copy);
-      String moved = numbered(Fhir.patient(PATIENT, 3, "").replace("1950", "1951"), copy);
-      load(numbered(BORN, copy), row).succeeded();
-      load(numbered(Fhir.patient(PATIENT, 2, ""), copy)).succeeded();
-      for (String change : List.of(moved, numbered(UNBORN, copy))) {
-        assertThat(load(change).expect(2).err()).contains("all Condition");
-      }
-      load(moved, row).succeeded();
+    String dated = result("r#", 1, "2024-01-01", "");
+    load(BORN, aged, dated).succeeded();
+    String moved = Fhir.patient(PATIENT, 2, "").replace("1950", "1951");
+    for (String change : List.of(moved, UNBORN.replace("'2'", "'3'"))) {
+      load(change).succeeded();
+      assertIsFirstLoadOf(change, aged, dated);
     }
   }
 
@@ -110,21 +102,20 @@ final class ChangedLaterTest {
 
   @ParameterizedTest
   @CsvSource({"--site=a,2024-01", "--deal,2024-01", "--site=a,2024"})
-  void aVisitThatMovesIntoAMonthOrYearNeedsThatRow(String option, String partial)
+  void aVisitThatMovesIntoAMonthOrYearDatesThatRow(String option, String partial)
       throws IOException {
     where = option;
     String vague = condition(IN_V + ",'onsetDateTime':'%s'".formatted(partial));
     load(Fhir.stay("v#", 1, PATIENT, "2023-12-20", "2024-01-09"), vague).succeeded();
     load(Fhir.stay("v#", 2, PATIENT, "2023-12-21", "2024-01-10")).succeeded();
     String moved = Fhir.stay("v#", 3, PATIENT, "2024-01-05", "2024-01-10");
-    assertThat(load(moved).expect(2).err()).contains("all Condition");
-    load(moved, vague).succeeded();
+    load(moved).succeeded();
     assertIsFirstLoadOf(moved, vague);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"--site=a", "--deal"})
-  void theRowThatDatedAVisitGoesOnlyWithThatVisit(String option) throws IOException {
+  void aVisitMovesOnceTheRowThatDatedItGoes(String option) throws IOException {
     where = option;
     String visit =
         Fhir.resource("Encounter", "v#", 1, Fhir.subject(PATIENT) + ",'class':{'code':'AMB'}");
@@ -133,8 +124,7 @@ final class ChangedLaterTest {
         .succeeded();
     load(Fhir.deletion("Observation/s#")).succeeded();
     String gone = Fhir.deletion("Observation/r#");
-    assertThat(load(gone).expect(2).err()).contains("all Encounter");
-    load(gone, visit, last).succeeded();
+    load(gone).succeeded();
     assertIsFirstLoadOf(visit, last);
   }
 
@@ -154,13 +144,11 @@ final class ChangedLaterTest {
     load(unit, whole).succeeded();
     sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), "ADT:icu_transfer")));
 
-    assertThat(load(unit, bed).expect(2).err()).contains("intensive care");
-    load(unit, whole, bed).succeeded();
+    load(bed).succeeded();
     load(unit, whole.replace("'1'", "'2'")).succeeded();
     assertThat(events("p")).noneMatch(event -> event.contains("ADT:icu_transfer"));
     String gone = Fhir.deletion("Encounter/v#");
-    assertThat(load(gone).expect(2).err()).contains("intensive care");
-    load(unit, gone, bed).succeeded();
+    load(gone).succeeded();
     assertIsFirstLoadOf(unit, bed);
   }
 
@@ -193,46 +181,62 @@ final class ChangedLaterTest {
   }
 
   @Test
-  void partingAStayWhoseDischargeWasRetractedStops() throws IOException {
+  void aRetractedDischargeStaysOutWhenItsStayIsParted() throws IOException {
     String second = Fhir.stay("w#", 1, PATIENT, "2024-03-08", "2024-03-12");
     load(Fhir.stay("v#", 1, PATIENT, "2024-03-06", "2024-03-09"), second).succeeded();
     sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), "ADT:discharge")));
     load(Fhir.stay("v#", 2, PATIENT, "2024-03-06", "2024-03-10"), second).succeeded();
 
     String parted = Fhir.stay("v#", 3, PATIENT, "2024-03-06", "2024-03-07");
-    assertThat(load(parted, second).expect(2).err()).contains("joins or parts");
-    sites.load(export(parted, second), "--source", "s" + source, "--yes").succeeded();
-    load(parted, second).succeeded();
+    for (int times = 0; times < 2; times++) {
+      load(parted).succeeded();
+      assertThat(datesOf("ADT:admission")).containsExactly("2024-03-06", "2024-03-08");
+      assertThat(datesOf("ADT:discharge")).containsExactly("2024-03-07");
+    }
   }
 
   @Test
-  void soDoesJoiningItToAnEarlierOne() throws IOException {
+  void andWhenItIsJoinedToAnEarlierOne() throws IOException {
     String second = Fhir.stay("w#", 1, PATIENT, "2024-03-08", "2024-03-12");
     load(second).succeeded();
     sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), "ADT:discharge")));
     load(second, Fhir.stay("x#", 1, PATIENT, "2024-03-09", "2024-03-10")).succeeded();
     String earlier = Fhir.stay("v#", 1, PATIENT, "2024-03-06", "2024-03-09");
-    assertThat(
-            load(earlier, second, Fhir.stay("x#", 1, PATIENT, "2024-03-09", "2024-03-10"))
-                .expect(2)
-                .err())
-        .contains("joins or parts");
+    load(earlier).succeeded();
+    assertThat(datesOf("ADT:admission")).containsExactly("2024-03-06");
+    assertThat(datesOf("ADT:discharge")).isEmpty();
+
+    // Each Encounter that has given it is remembered, even through a whole export.
+    String first = Fhir.stay("u#", 1, PATIENT, "2024-03-01", "2024-03-07");
+    sites
+        .load(export(first, earlier, second), "--source", "s" + source, "--replace", "--yes")
+        .succeeded();
+    assertThat(datesOf("ADT:admission")).containsExactly("2024-03-01");
+    assertThat(datesOf("ADT:discharge")).isEmpty();
+  }
+
+  @Test
+  void aCorrectedDischargeFollowsItsStayThroughAMerge() throws IOException {
+    load(BORN, Fhir.stay("w#", 1, "q#", "2024-03-08", "2024-03-12")).succeeded();
+    Event wrong = sites.only(numbered("q#", 0), "ADT:discharge");
+    sites.write("a", Hospitals.corrected(wrong, Hospitals.time("2024-03-14"), Double.NaN));
+    load(
+            Fhir.stay("v#", 1, PATIENT, "2024-03-06", "2024-03-12"),
+            Fhir.patient("q#", 1, Fhir.mergedInto(PATIENT)))
+        .succeeded();
+    assertThat(datesOf("ADT:admission")).containsExactly("2024-03-06");
+    assertThat(datesOf("ADT:discharge")).containsExactly("2024-03-14");
   }
 
   @Test
   void replacingThePatientsAloneRemovesNoSex() throws IOException {
     String other = Fhir.patient("q#", 1, "");
     load(UNBORN, other, result("r#", 1, "2024-03-01", "")).succeeded();
-    assertThat(
-            sites
-                .load(export(UNBORN, other), "--source", "s" + source, "--replace")
-                .expect(2)
-                .err())
-        .contains("all Observation");
+    sites.load(export(UNBORN, other), "--source", "s" + source, "--replace").succeeded();
+    assertThat(datesOf("PERSON:sex:female")).containsExactly("2024-03-01");
   }
 
   @Test
-  @KnownBug("the sex of a Patient with no birth")
   void aSexWithNoBirthFollowsTheFirstEvent() throws IOException {
     load(UNBORN, result("r#", 1, "2024-03-01", "")).succeeded();
     load(result("s#", 1, "2024-01-01", "")).succeeded();
@@ -265,6 +269,14 @@ final class ChangedLaterTest {
 
   private static String result(String id, long version, String time, String more) {
     return Fhir.observation(id, version, PATIENT, time, Fhir.loinc("1-1") + more);
+  }
+
+  private static List<String> datesOf(String code) {
+    String patient = numbered(PATIENT, 0) + " ";
+    return sites.with(code).stream()
+        .filter(event -> event.startsWith(patient))
+        .map(event -> event.substring(patient.length()))
+        .toList();
   }
 
   private static String condition(String more) {

@@ -375,11 +375,24 @@ final class FhirRefreshTest {
   }
 
   @Test
-  void anOlderManifestStopsWhatNoVersionOrders() throws IOException {
+  void manifestsOrderWhatNoVersionDoes() throws IOException {
     sites.load(delta(2, potassium("k", 0, "p1", 4.1))).succeeded();
-    assertThat(sites.load(delta(1, potassium("k", 0, "p1", 7.1))).expect(2).err())
-        .contains("older");
+    Path older = delta(1, potassium("k", 0, "p1", 7.1));
+    sites.load(older).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.1");
+
+    load(potassium("k", 0, "p1", 5.1)).succeeded();
+    assertThat(sites.load(older).expect(2).err()).contains("is older than one");
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 5.1");
+  }
+
+  @Test
+  void anOlderExportBringsNothingBackAfterAnUnload() throws IOException {
+    Path old = delta(1, potassium("k1", 1, "p1", 7.1));
+    sites.load(old).succeeded();
+    sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
+    sites.load(delta(2, potassium("k2", 1, "p2", 4))).succeeded();
+    assertThat(sites.load(old).expect(2).err()).contains("is older than one");
   }
 
   @Test
@@ -451,7 +464,8 @@ final class FhirRefreshTest {
             "3/all.ndjson", Fhir.lines(List.of(potassium("k3", 0, "p3", 3))));
     Path second = delta(2, potassium("k1", 0, "p1", 4));
     sites.load(second).succeeded();
-    assertThat(sites.load(folder).expect(2).err()).contains("is older than one");
+    sites.load(folder).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p3 3.0");
     Files.move(second, folder.resolve("2"));
     sites.load(folder).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p3 3.0");
@@ -466,7 +480,8 @@ final class FhirRefreshTest {
     for (Path export : List.of(folder.resolve("1"), second, folder.resolve("3"))) {
       sites.load(export).succeeded();
     }
-    assertThat(sites.load(folder).expect(2).err()).contains("is older than one");
+    sites.load(folder).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p3 3.0");
 
     // The fourth has the bytes of the first.
     Files.move(second, folder.resolve("2"));
@@ -486,7 +501,9 @@ final class FhirRefreshTest {
       Path newer = export(dead, Fhir.observation("k" + i, 2, id, "2024-03-01", code));
       Path older = export(dead, Fhir.observation("k" + i, 1, id, "2024-03-31T10:00:00Z", code));
       sites.run("load", where, newer).succeeded();
-      assertThat(sites.run("load", where, older).expect(2).err()).contains("outdated resource");
+      List<Event> before = sites.events();
+      sites.run("load", where, older).succeeded();
+      assertThat(sites.events()).containsExactlyInAnyOrderElementsOf(before);
     }
   }
 
@@ -543,9 +560,9 @@ final class FhirRefreshTest {
     load(newer).succeeded();
     Path older = export(forEight(who -> potassium(who, 1, who, 9)));
     for (Path part : List.of(older, export(patient("p1", 1, "")))) {
-      assertThat(sites.run("load", "--deal", part).expect(2).err()).contains("new to the source");
+      assertThat(sites.run("load", "--deal", part).expect(2).err()).contains("one whole extract");
     }
-    deal(export(newer));
+    sites.run("load", "--deal", "--replace", "--yes", export(newer)).succeeded();
     deal(older);
     assertThat(sites.with(POTASSIUM)).containsExactly(forEight(who -> who + " 4.0"));
   }
@@ -627,18 +644,18 @@ final class FhirRefreshTest {
     deal(merged);
     deal(export(forEight(who -> patient("new" + who, 2, ""))));
     assertThat(sites.with(POTASSIUM)).containsExactly(forEight(who -> who + " 7.0"));
-    assertThat(sites.run("load", "--deal", merged).expect(2).err()).contains("outdated Patient");
+    deal(merged);
+    assertThat(sites.with(POTASSIUM)).containsExactly(forEight(who -> who + " 7.0"));
   }
 
   @Test
   void aMergeLastsWhileEitherRecordHasItsLink() throws IOException {
     String survivor = patient("new", 1, Fhir.replacing("old"));
     load(survivor, patient("old", 1, mergedInto("new")), potassium("k", 1, "old", 7)).succeeded();
-    String unlinked = patient("old", 2, "");
-    assertThat(load(unlinked).expect(2).err()).contains("only one of two Patients");
-    load(survivor, unlinked).succeeded();
-    assertThat(load(unlinked).expect(2).err()).contains("only one of two Patients");
-    assertThat(load(patient("new", 2, "")).expect(2).err()).contains("only one of two Patients");
+    load(patient("old", 2, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("new 7.0");
+    load(patient("new", 2, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("old 7.0");
     load(patient("new", 2, ""), patient("old", 3, mergedInto("new"))).succeeded();
     load(patient("new", 3, "")).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("new 7.0");
@@ -647,20 +664,17 @@ final class FhirRefreshTest {
   }
 
   @Test
-  void aMergeStopsWithoutThePatientsThatItDependsOn() throws IOException {
+  void aMergeIsReadWithThePatientsOfEarlierLoads() throws IOException {
     String dead = patient("dead", 1, ",'deceasedDateTime':'2024-05-01'");
     load(dead, patient("p1", 1, mergedInto("p2")), potassium("k", 1, "p0", 7)).succeeded();
-    assertThat(sites.load(delta(1, patient("p0", 1, mergedInto("p1")))).expect(2).err())
-        .contains("in turn");
-    String survivor = patient("new", 1, Fhir.replacing("dead"));
-    assertThat(load(survivor).expect(2).err()).contains("whose death");
-    load(survivor, dead).succeeded();
+    sites.load(delta(1, patient("p0", 1, mergedInto("p1")))).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 7.0");
+    load(patient("new", 1, Fhir.replacing("dead"))).succeeded();
     assertThat(sites.with("PERSON:death")).containsExactly("new 2024-05-01");
     String later = patient("new", 2, Fhir.replacing("dead") + ",'deceasedDateTime':'2024-06-01'");
-    assertThat(load(later).expect(2).err()).contains("only one of two Patients");
-    load(later, dead).succeeded();
+    load(later).succeeded();
     String other = patient("other", 1, mergedInto("new") + ",'deceasedBoolean':true");
-    assertThat(sites.load(delta(2, other)).expect(2).err()).contains("only one of two Patients");
+    sites.load(delta(2, other)).succeeded();
     assertThat(sites.with("PERSON:death")).containsExactly("new 2024-06-01");
   }
 
@@ -690,14 +704,13 @@ final class FhirRefreshTest {
   }
 
   @Test
-  void aChainOfMergesIsNotUndoneInPartUnderACorrection() throws IOException {
+  void aCorrectionFollowsAChainOfMergesThatIsUndoneInPart() throws IOException {
     String first = patient("x", 1, mergedInto("y"));
     load(first, patient("y", 1, mergedInto("z")), patient("z", 1, ""), potassium("k", 1, "x", 7))
         .succeeded();
     Event wrong = sites.only("z", POTASSIUM);
     sites.write("a", corrected(wrong, wrong.time(), 8));
-    assertThat(load(patient("y", 2, "")).expect(2).err()).contains("undoes a merge");
-    load(first, patient("y", 2, "")).succeeded();
+    load(patient("y", 2, "")).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("y 8.0");
   }
 
@@ -719,17 +732,16 @@ final class FhirRefreshTest {
             patient("p1", 1, ",'deceasedBoolean':true"),
             Fhir.stay("v", 2, "p1", "2024-01-05", "2024-01-06")));
     Path older = export(Fhir.stay("v", 1, "p1", "2024-01-05", "2024-01-09"));
-    assertThat(sites.run("load", "--deal", older).expect(2).err()).contains("outdated resource");
+    deal(older);
     assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-06");
   }
 
   @Test
-  void aLinkByAnIdentifierNeedsThatPatient() throws IOException {
+  void aLinkByAnIdentifierFindsAPatientOfAnEarlierLoad() throws IOException {
     String link = ",'link':[{'type':'replaced-by','other':{'identifier':{'value':'17'}}}]";
     String survivor = patient("new", 1, ",'identifier':[{'value':'17'}]");
     load(patient("old", 1, link), survivor, potassium("k", 1, "old", 7)).succeeded();
-    assertThat(load(patient("old", 2, link)).expect(2).err()).contains("by an identifier");
-    load(patient("old", 2, link), survivor).succeeded();
+    load(patient("old", 2, link)).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("new 7.0");
   }
 
@@ -743,7 +755,7 @@ final class FhirRefreshTest {
   }
 
   @Test
-  void staysThatAMergeJoinsOrPartsMustComeWithIt() throws IOException {
+  void aMergeJoinsStaysAndItsUndoingPartsThem() throws IOException {
     for (int seed = 1; seed <= 3; seed++) {
       String[] stays = {
         Fhir.stay("v1", 1, "p1", "2020-01-01", "2020-01-10"),
@@ -752,17 +764,18 @@ final class FhirRefreshTest {
       Object[] deal = {"load", "--deal", "--seed", seed, "--source", "s" + seed, export(stays)};
       sites.run(deal).succeeded();
       deal[6] = export(patient("p1", 2, mergedInto("p2")));
-      assertThat(sites.run(deal).expect(2).err()).contains("stays overlap");
-      deal[6] = export(patient("p1", 2, mergedInto("p2")), stays[0], stays[1]);
       sites.run(deal).succeeded();
+      assertThat(sites.with("ADT:admission")).containsExactly("p2 2020-01-01");
       deal[6] = export(patient("p1", 3, ""));
-      assertThat(sites.run(deal).expect(2).err()).contains("undoes a merge");
+      sites.run(deal).succeeded();
+      assertThat(sites.with("ADT:admission")).containsExactly("p1 2020-01-01", "p2 2020-01-05");
+      deal[6] = export(deletion("Encounter/v1"), deletion("Encounter/v2"));
+      sites.run(deal).succeeded();
     }
-    assertThat(sites.with("ADT:admission")).hasSize(3).containsOnly("p2 2020-01-01");
   }
 
   @Test
-  void aRowStillNeedsItsVisitWhenTheDeltaMergesItsPatient() throws IOException {
+  void aRowFindsItsVisitWhenTheDeltaMergesItsPatient() throws IOException {
     load(Fhir.stay("v", 1, "old", "2024-01-05", "2024-01-09")).succeeded();
     String undated =
         Fhir.resource(
@@ -770,20 +783,18 @@ final class FhirRefreshTest {
             "c",
             1,
             Fhir.subject("old") + ",'encounter':{'reference':'Encounter/v'}," + Fhir.loinc("1-1"));
-    assertThat(load(patient("old", 1, mergedInto("new")), undated).expect(2).err())
-        .contains("from a visit that only an earlier load had");
-    load(patient("old", 1, mergedInto("new"))).succeeded();
-    assertThat(load(patient("old", 2, ""), undated).expect(2).err())
-        .contains("from a visit that only an earlier load had");
+    load(patient("old", 1, mergedInto("new")), undated).succeeded();
+    assertThat(sites.with("LOINC:1-1")).containsExactly("new 2024-01-05");
+    load(patient("old", 2, "")).succeeded();
+    assertThat(sites.with("LOINC:1-1")).containsExactly("old 2024-01-05");
   }
 
   @Test
-  void aVisitThatBecomesAStayNeedsItsWards() throws IOException {
+  void aVisitThatBecomesAStayTakesInItsWards() throws IOException {
     String whole = Fhir.stay("v", 2, "p1", "2024-01-01", "2024-01-02");
     String ward = wardOfV(Fhir.stay("w", 1, "p1", "2024-01-04", "2024-01-09"));
     load(whole.replace("IMP", "AMB").replace("'2'", "'1'"), ward).succeeded();
-    assertThat(load(whole).expect(2).err()).contains("lacks a ward of it");
-    load(whole, ward).succeeded();
+    load(whole).succeeded();
     assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-01-01");
   }
 
@@ -911,8 +922,7 @@ final class FhirRefreshTest {
   @Test
   void anOutdatedPatientMergesNobody() throws IOException {
     load(patient("p1", 3, ""), patient("p2", 1, ""), potassium("k", 1, "p1", 7.1)).succeeded();
-    assertThat(load(patient("p1", 2, mergedInto("p2")), patient("p2", 1, "")).expect(2).err())
-        .contains("outdated Patient");
+    load(patient("p1", 2, mergedInto("p2")), patient("p2", 1, "")).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
   }
 
@@ -921,15 +931,15 @@ final class FhirRefreshTest {
     String order = Fhir.order("o", 1, "p1", "2024-01-10", "m");
     Path january = export(Fhir.medication("m", 1, "11289"), order);
     sites.load(january, export(Fhir.medication("m", 2, "83367"), order)).succeeded();
-    assertThat(sites.load(january).expect(2).err()).contains("outdated version of a Medication");
+    sites.load(january).succeeded();
     assertThat(sites.events()).extracting(Event::code).containsExactly("RXNORM:83367");
   }
 
   @Test
-  void anOrderThatIsSkippedForItsMedicationTakesNothingBack() throws IOException {
+  void anOrderFindsTheMedicationOfAnEarlierLoad() throws IOException {
     String order = Fhir.order("o", 1, "p1", "2024-01-10", "m");
     load(Fhir.medication("m", 1, "11289"), order).succeeded();
-    sites.load(export(Fhir.medication("other", 1, "83367"), order), "--yes").succeeded();
+    load(Fhir.medication("other", 1, "83367"), order).succeeded();
     assertThat(sites.events()).extracting(Event::code).containsExactly("RXNORM:11289");
   }
 

@@ -84,7 +84,8 @@ final class LoadAgainTest {
             potassium("k2", "f2", 2, "entered-in-error", 7.5));
     load("fhir", january).succeeded();
     load("fhir", february).succeeded();
-    assertThat(load("fhir", january).succeeded().out()).contains("2 events left out");
+    assertThat(load("fhir", january).succeeded().out())
+        .contains("2 rows skipped", "an earlier load had a later");
     assertThat(values("fhir")).containsExactly("f1 4.4");
 
     Path otherServer = fhir(potassium("k1", "f3", 1, "final", 6.6));
@@ -96,7 +97,7 @@ final class LoadAgainTest {
 
     String merged =
         """
-        {"resourceType":"Patient","id":"f4","link":[{"type":"replaced-by","other":{"reference":"Patient/f5"}}]}""";
+        {"resourceType":"Patient","id":"f4","birthDate":"1950-01-01","link":[{"type":"replaced-by","other":{"reference":"Patient/f5"}}]}""";
     load("fhir", fhir(merged)).succeeded();
     assertThat(values("fhir")).containsExactly("f3 6.6", "f5 4.4");
 

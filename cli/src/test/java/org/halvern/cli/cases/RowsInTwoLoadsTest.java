@@ -2,7 +2,6 @@ package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,18 +168,16 @@ final class RowsInTwoLoadsTest {
   }
 
   @Test
-  void aVisitThatDatedAMonthMovesOnlyWithThatRow() throws IOException {
+  void aMonthMovesWithTheVisitThatDatedIt() throws IOException {
     String id = "p" + ++patient;
     String more = ",'encounter':{'reference':'Encounter/v'},'onsetDateTime':'2024-01',";
     String month = Fhir.resource("Condition", "c", 1, Fhir.subject(id) + more + Fhir.loinc("7-7"));
     load("--site=a", fhir(Fhir.stay("v", 1, id, "2024-01-02", "2024-01-09"), month)).succeeded();
     load("--site=a", fhir(Fhir.stay("v", 2, id, "2024-01-02", "2024-01-10"))).succeeded();
-    String moved = Fhir.stay("v", 3, id, "2024-01-05", "2024-01-10");
-    for (String change : List.of(moved, Fhir.deletion("Encounter/v"))) {
-      assertThat(load("--site=a", fhir(change)).expect(2).err()).contains("all Condition");
-    }
-    load("--site=a", fhir(moved, month)).succeeded();
+    load("--site=a", fhir(Fhir.stay("v", 3, id, "2024-01-05", "2024-01-10"))).succeeded();
     assertThat(sites.with("LOINC:7-7")).containsExactly(id + " 2024-01-05");
+    load("--site=a", fhir(Fhir.deletion("Encounter/v"))).succeeded();
+    assertThat(sites.with("LOINC:7-7")).containsExactly(id + " 2024-01-01");
   }
 
   @Test
@@ -195,8 +192,7 @@ final class RowsInTwoLoadsTest {
     };
     load("--site=a", fhir(conditions)).succeeded();
     load("--site=a", fhir(dated)).succeeded();
-    assertThat(load("--site=a", fhir(visit)).expect(2).err()).contains("all Condition");
-    load("--site=a", fhir(visit, conditions[0])).succeeded();
+    load("--site=a", fhir(visit)).succeeded();
     assertThat(sites.with("LOINC:1-1")).containsExactly(id + " 2024-01-02", id + " 2024-01-03");
   }
 
@@ -220,22 +216,16 @@ final class RowsInTwoLoadsTest {
    * @param date of the stored dates alone, which follow the delta's events only on the second
    */
   @ParameterizedTest
-  @CsvSource({"2024-01-02,2", "2024-01-05,0"})
-  void theRepeatOfADealtDeltaStopsIfItMovedDatesForWhatOthersHaveSaved(String date, int exit)
+  @CsvSource({"2024-01-02,true", "2024-01-05,false"})
+  void theRepeatOfADealtDeltaMovesDatesForWhatOthersHaveSaved(String date, boolean move)
       throws IOException {
     String prefix = "r" + ++patient + "-";
     String[] evenings = results("e", prefix, "2024-01-01T22:00:00-05:00");
     String[] dates = results("n", prefix, date);
     load("--deal", fhir(dates)).succeeded();
     try (var between = new Middleman()) {
-      between.refuseOnce(".*/loads\\?generation=\\d+&change=\\d+");
+      between.refuseOnce(".*/loads/[^/?]*\\?generation=\\d+&change=\\d+");
       assertThat(load("--deal", fhir(evenings)).err()).contains("Not acknowledged by");
-    }
-    Run repeat = load("--deal", fhir(evenings)).expect(exit);
-    if (exit != 0) {
-      assertThat(repeat.err()).contains("--replace");
-      load("--deal", fhir(ObjectArrays.concat(evenings, dates, String.class)), "--replace")
-          .succeeded();
     }
     load("--deal", fhir(evenings)).succeeded();
 
@@ -243,7 +233,7 @@ final class RowsInTwoLoadsTest {
         .filteredOn(event -> event.patient().startsWith(prefix) && event.details().dateAlone())
         .hasSize(16)
         .as("the dates alone after the repeat")
-        .allMatch(event -> (event.time() > event.localDate()) == (exit != 0));
+        .allMatch(event -> (event.time() > event.localDate()) == move);
   }
 
   private static String[] results(String id, String prefix, String time) {

@@ -141,7 +141,7 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
 
   /** Whether its importer keeps its rows. */
   public boolean keepsRows() {
-    return !format.equals("FHIR");
+    return true;
   }
 
   public void read(Notation notation, Intake intake) throws IOException {

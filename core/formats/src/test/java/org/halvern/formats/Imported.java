@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.Terms;
-import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Notice;
@@ -31,15 +30,8 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
             .<EventSink>mapToObj(site -> withoutNeeds(event -> events.put(event, site)))
             .toList();
     DataSet data = DataSet.inFolder(folder, null);
-    if (!data.format().equals("FHIR")) {
-      return new Imported(
-          events, TwoReadings.of(sites, Terms.USUAL, intake -> data.read(notation, intake)));
-    }
-    try (RowStore rows = RowStore.scratch()) {
-      var intake = new Intake(List.of(sites), Terms.USUAL, rows, () -> {});
-      data.read(notation, intake);
-      return new Imported(events, intake);
-    }
+    return new Imported(
+        events, TwoReadings.of(sites, Terms.USUAL, intake -> data.read(notation, intake)));
   }
 
   /** Leaves out what only tells the site about the load. */

@@ -36,7 +36,7 @@ public final class KnownCorrections {
     isSourceKnown = sites.stream().anyMatch(AtSite::knowsSource);
   }
 
-  boolean isSourceKnown() {
+  public boolean isSourceKnown() {
     return isSourceKnown;
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a result that is given as text, such as "Positive" or "<5 mg/L". */
 public final class TextResults {
   /** Longer text is a remark, not one of a few answers. */
-  private static final int MAX_ANSWER_CHARS = 64;
+  public static final int MAX_ANSWER_CHARS = 64;
 
   /** A number with either decimal mark, whose digits may be grouped. */
   public static final String NUMBER =

@@ -16,7 +16,6 @@ import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Elements.Coding;
-import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.table.When;
 import org.jspecify.annotations.Nullable;
 
@@ -82,9 +81,8 @@ record ClinicalResources(References references, Notation notation) {
     }
     var facts =
         new Facts(resource, kind, dates(kind, resource, container), qualifier, entry, notation);
-    if (type.equals("Observation") && facts.dates.start == null) {
-      entry.needs(NeededRows.REPORTS);
-    } else if (type.equals("Observation")
+    if (type.equals("Observation")
+        && facts.dates.start != null
         && !resource.has("effectiveDateTime")
         && resource.equals(container)
         && first(resource, EFFECTIVE.toArray(String[]::new)).isMissingNode()) {
@@ -92,7 +90,7 @@ record ClinicalResources(References references, Notation notation) {
     }
     if (type.startsWith("Medication")) {
       facts
-          .add(references.drugCodings(resource, container, entry))
+          .add(references.drugCodings(resource, container))
           .tag(Tags.DAYS_SUPPLY, Tags.number(Course.of(resource, notation).daysSupply()));
     } else if (type.equals("FamilyMemberHistory")) {
       facts.addEach(resource.path("condition"));

@@ -1,7 +1,5 @@
 package org.halvern.formats.fhir;
 
-import static org.halvern.formats.fhir.Elements.text;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,35 +8,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.halvern.formats.fhir.Export.Place;
-import org.halvern.formats.source.ResourceVersion;
 
 /** Chooses the copy that counts of each resource that an export has more than once. */
-record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index) {
-  static ResourceVersion versionOf(JsonNode resource) {
-    JsonNode meta = resource.path("meta");
-    return ResourceVersion.ofCopy(
-        text(meta.path("versionId")),
-        text(meta.path("lastUpdated")),
-        meta.path("tag").findValuesAsText("code").contains("SUBSETTED"));
-  }
-
-  /** Bulk Data's deletions have neither a version nor a time, but their export has a time. */
-  ResourceVersion deletion(JsonNode deleted, Place place) {
-    JsonNode meta = deleted.path("meta");
-    long own = ResourceVersion.timeIn(text(meta.path("lastUpdated")));
-    return ResourceVersion.ofDeletion(
-        text(meta.path("versionId")), own == ResourceVersion.NO_TIME ? exportTime(place) : own);
-  }
-
-  private long exportTime(Place place) {
-    return manifests.timeOf(export.files().get(place.file()));
-  }
-
+record Copies(Export export, Survey survey, JsonIndex index) {
   void choose() throws IOException {
     export.read(
         survey::mayHaveRepeats,
         Resources::reads,
-        resource -> resource,
+        (resource, _) -> resource,
         (resource, place) -> {
           if (survey.isRepeated(resource)) {
             ObjectNode copy = describe(resource, place);
@@ -65,7 +42,7 @@ record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index
     JsonNode best = index.get(key(resource));
     if (copy.has(Bundles.DELETED)
         || best.has(Bundles.DELETED)
-        || byNumber("version", best, copy) > 0) {
+        || copyIn(best).hasHigherNumberThan(copyIn(copy))) {
       return;
     }
     int otherFile = best.path("file").asInt();
@@ -121,10 +98,10 @@ record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index
     }
     copy.put("file", place.file()).put("number", place.number()).put("line", place.line());
     copy.put("meaning", References.codesIn(resource).hashCode());
-    ResourceVersion version = versionOf(resource);
-    copy.put("hash", hash).put("version", version.number()).put("whole", !version.isSubsetted());
-    copy.put("updated", ResourceVersion.timeIn(text(resource.path("meta").path("lastUpdated"))));
-    copy.put("exported", exportTime(place));
+    Copy order = Copy.of(resource, export.timeOf(place.file()));
+    copy.put("hash", hash).put("version", order.number());
+    copy.put("updated", order.updated()).put("exported", order.exported());
+    copy.put("subsetted", order.isSubsetted());
     if (resource.has(Bundles.DELETED)) {
       copy.put(Bundles.DELETED, true);
     } else if (Patients.subjectElement(resource).isObject()) {
@@ -133,24 +110,23 @@ record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index
     return copy;
   }
 
-  /** Positive if the first counts before the other, and 0 if nothing says. */
-  private static int compare(JsonNode one, JsonNode other) {
-    boolean hasDeletion = one.has(Bundles.DELETED) || other.has(Bundles.DELETED);
-    return ComparisonChain.start()
-        .compareFalseFirst(
-            hasDeletion || one.path("whole").asBoolean(),
-            hasDeletion || other.path("whole").asBoolean())
-        .compare(byNumber("version", one, other), 0)
-        .compare(byNumber("updated", one, other), 0)
-        .compare(byNumber("exported", one, other), 0)
-        .compareFalseFirst(one.has(Bundles.DELETED), other.has(Bundles.DELETED))
-        .result();
+  private static Copy copyIn(JsonNode described) {
+    return new Copy(
+        described.path("version").asLong(),
+        described.path("updated").asLong(),
+        described.path("exported").asLong(),
+        described.has(Bundles.DELETED),
+        described.path("subsetted").asBoolean());
   }
 
-  /** A field that is 0 in either says nothing. */
-  private static int byNumber(String field, JsonNode one, JsonNode other) {
-    long first = one.path(field).asLong();
-    long second = other.path(field).asLong();
-    return first == 0 || second == 0 ? 0 : Long.compare(first, second);
+  /** Positive if the first counts before the other, and 0 if nothing says. */
+  private static int compare(JsonNode first, JsonNode second) {
+    Copy one = copyIn(first);
+    Copy other = copyIn(second);
+    return ComparisonChain.start()
+        .compareFalseFirst(one.isFullerThan(other), other.isFullerThan(one))
+        .compare(one.orderAgainst(other), 0)
+        .compareFalseFirst(one.isDeletion(), other.isDeletion())
+        .result();
   }
 }

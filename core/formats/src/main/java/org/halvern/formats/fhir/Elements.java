@@ -186,7 +186,11 @@ final class Elements {
 
   /** Free text counts only if it is a date and nothing else. */
   static @Nullable When dateInText(JsonNode string, Notation notation) {
-    return DATE.matcher(text(string)).matches() ? when(string, notation) : null;
+    return isDate(string) ? when(string, notation) : null;
+  }
+
+  static boolean isDate(JsonNode string) {
+    return DATE.matcher(text(string)).matches();
   }
 
   /** An Age or a Duration, or the low end of a Range of them. NaN for none. */

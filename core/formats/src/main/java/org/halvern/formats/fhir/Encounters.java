@@ -20,24 +20,13 @@ import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.fhir.Elements.Coding;
-import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads encounters.
- *
- * @param isDelta whether the export has only what changed, so that an earlier load has the rest
- */
-record Encounters(
-    References references,
-    Survey survey,
-    VisitMap visits,
-    boolean isDelta,
-    boolean isDealt,
-    Notation notation) {
+/** Reads encounters. */
+record Encounters(References references, VisitMap visits, Notation notation) {
   private static final Set<String> UNDER_WAY =
       Set.of("arrived", "triaged", "in-progress", "onleave");
   private static final Pattern CLASS_SYSTEM =
@@ -73,18 +62,6 @@ record Encounters(
     }
     String whole = references.encounterId(FhirReference.of(encounter.path("partOf")), container);
     visit.partOf(whole).formerKind(formerKind(encounter));
-    if (visit.has(Codes.ADMISSION) && !whole.isEmpty() && !survey.has("Encounter", whole)) {
-      // Only a load to one site can have that site confirm that it has the whole stay.
-      if (isDelta && !isDealt && from != null) {
-        visit.admittedEarlier();
-        entry.needs(NeededRows.STAY, from.date());
-        if (end != null && end.date() > from.date()) {
-          entry.needs(NeededRows.STAY, end.date());
-        }
-      } else {
-        entry.needs(NeededRows.VISITS);
-      }
-    }
     boolean isUnderWay = UNDER_WAY.contains(text(encounter.path("status")));
     if (isUnderWay) {
       visit.open();
@@ -115,6 +92,10 @@ record Encounters(
     }
   }
 
+  boolean isClassedInpatient(JsonNode encounter) {
+    return kindsOf(encounter.path("class")).contains(VisitKind.INPATIENT);
+  }
+
   /** A location with no end lasts while the encounter does, unless the patient has moved on. */
   private void addIntensiveCare(
       JsonNode encounter,
@@ -129,7 +110,7 @@ record Encounters(
       boolean isThere = !NOT_THERE.contains(status);
       if (Elements.isModified(stay)) {
         entry.note(Standing.MODIFIED_PART);
-      } else if (isThere && references.isIntensiveCare(stay.path("location"), container, entry)) {
+      } else if (isThere && references.isIntensiveCare(stay.path("location"), container)) {
         When came = Elements.start(stay.path("period"), notation);
         When left = Elements.end(stay.path("period"), notation);
         Fact care = entry.add(came == null ? from : came).until(left).intensiveCare();

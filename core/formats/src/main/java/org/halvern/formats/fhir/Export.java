@@ -6,14 +6,13 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.halvern.formats.BadField;
 import org.halvern.formats.TextInput;
 import org.halvern.model.Refusal;
 
 /** The files of one export, which are read several times over. */
-record Export(List<Path> files, Charset encoding) {
+record Export(List<Path> files, Manifests manifests, Charset encoding) {
   /**
    * Where a resource stands.
    *
@@ -25,16 +24,31 @@ record Export(List<Path> files, Charset encoding) {
     void accept(T result, Place place) throws IOException;
   }
 
+  /** Called on many threads at once. */
+  interface Conversion<T> {
+    T apply(JsonNode resource, int file);
+  }
+
+  /** That of the file's manifest, in milliseconds. */
+  long timeOf(int file) {
+    return manifests.timeOf(files.get(file));
+  }
+
   /** Reads the chosen files in order, as {@link Ndjson} does one. */
   <T> void read(
       IntPredicate chosen,
       BiPredicate<String, String> wanted,
-      Function<JsonNode, T> conversion,
+      Conversion<T> conversion,
       Sink<T> sink)
       throws IOException {
     for (int file = 0; file < files.size(); file++) {
       if (chosen.test(file)) {
-        new Ndjson<>(files.get(file), wanted, conversion, new Numbering<>(this, file, sink))
+        int number = file;
+        new Ndjson<>(
+                files.get(file),
+                wanted,
+                resource -> conversion.apply(resource, number),
+                new Numbering<>(this, file, sink))
             .read(encoding);
       }
     }

@@ -2,32 +2,29 @@ package org.halvern.formats.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.halvern.formats.Notation;
+import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.RowCounts;
 import org.halvern.formats.fhir.Export.Place;
+import org.halvern.formats.fhir.KeptResources.Staged;
 import org.halvern.formats.fhir.Resources.Converted;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.MergeLink;
-import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.Withdrawals;
-import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a FHIR R4 export into events. Files may have any names and mix types, so earlier passes
- * find what it has, which copy of a resource counts, and the resources that others refer to.
+ * Turns a FHIR R4 export into events, together with what earlier loads had of its patients. Files
+ * may have any names and mix types, so earlier passes find what it has, which copy of a resource
+ * counts, and the resources that others refer to.
  */
 public final class FhirImport {
   /**
@@ -35,170 +32,272 @@ public final class FhirImport {
    * those in flight once took the collector half of all CPU time.
    *
    * @param whole a deletion, or one of several copies; otherwise a missing node
+   * @param staged null if it is staged in a pass of its own
+   * @param lacks see {@link Converted}
    */
   private record Read(
       String type,
       String id,
       JsonNode whole,
+      @Nullable Staged staged,
       List<Intake.Ready> rows,
       boolean holdsEvents,
-      @Nullable Event memo,
       String lacks) {}
 
   private final Export export;
   private final Manifests manifests;
   private final Survey survey;
+  private final KeptResources kept;
+  private final Notation notation;
+  private final Intake intake;
   private final Copies copies;
+  private final String server;
   private final Patients patients;
   private final References references;
-  private final Intake intake;
   private final List<RowCounts> tallies;
-  private final Multiset<String> lacking = TreeMultiset.create();
+  private final boolean mayLackStays;
+  private final Lacks lacks = new Lacks();
+  private boolean hasSubset;
 
   private FhirImport(
-      Export export, Manifests manifests, Survey survey, JsonIndex index, Intake intake) {
+      Export export,
+      Survey survey,
+      KeptResources kept,
+      JsonIndex index,
+      Notation notation,
+      Intake intake)
+      throws IOException {
     this.export = export;
-    this.manifests = manifests;
+    this.manifests = export.manifests();
     this.survey = survey;
-    this.copies = new Copies(export, manifests, survey, index);
-    String server = survey.servers().own(manifests, intake.terms().server(), survey);
-    this.patients = new Patients(survey, server, index);
-    this.references = new References(index, server);
+    this.kept = kept;
+    this.notation = notation;
     this.intake = intake;
-    this.tallies = export.files().stream().map(intake::begin).toList();
+    copies = new Copies(export, survey, index);
+    server = survey.servers().own(manifests, intake.terms().server(), survey, kept);
+    patients = new Patients(server, index);
+    references = new References(index, server);
+    mayLackStays = isDelta() && !kept.hasAny("Encounter");
+    tallies = export.files().stream().map(intake::begin).toList();
   }
 
   public static void read(FhirFiles files, Notation notation, Intake intake) throws IOException {
     var manifests = new Manifests(files.manifests(), notation.encoding());
-    var export = new Export(files.toRead(manifests), notation.encoding());
+    var export = new Export(files.toRead(manifests), manifests, notation.encoding());
     try (var survey = new Survey();
         var index = new JsonIndex()) {
       survey.read(export);
       manifests.requireAllIn(export, survey);
       files.manifests().forEach(intake::consulted);
       files.duplicates().keySet().forEach(intake::consulted);
-      var reading = new FhirImport(export, manifests, survey, index, intake);
-      reading.copies.choose();
-      reading.learn();
-      reading.convert(notation);
-      reading.declare();
+      try (var kept = new KeptResources(intake, manifests, typesIn(export, survey))) {
+        new FhirImport(export, survey, kept, index, notation, intake).run();
+      }
     }
+  }
+
+  /** Also those that it says it has none of. */
+  private static Set<String> typesIn(Export export, Survey survey) {
+    Set<String> types = new HashSet<>(survey.counts().keySet());
+    types.addAll(export.manifests().types());
+    for (Path file : export.files()) {
+      if (file.toFile().length() == 0) {
+        types.addAll(FhirFiles.typesNamedBy(file));
+      }
+    }
+    types.removeAll(Set.of("", Bundles.TYPE));
+    return types;
+  }
+
+  private void run() throws IOException {
+    copies.choose();
+    boolean hasHistory = survey.counts().keySet().stream().anyMatch(Resources::isHistory);
+    if (!kept.isFirst()) {
+      stage();
+      hasHistory = kept.layOver(server);
+    }
+    learn();
+    kept.requireOneServer(patients);
+    convert(hasHistory);
+    if (kept.isFirst()) {
+      kept.keepAll(server, hasHistory);
+    }
+    declare();
+  }
+
+  private void stage() throws IOException {
+    export.read(
+        _ -> true,
+        Resources::reads,
+        (resource, file) ->
+            new Read(
+                Elements.type(resource),
+                "",
+                ifNeeded(resource),
+                staged(resource, file),
+                List.of(),
+                false,
+                ""),
+        (read, place) -> {
+          if (read.staged != null && isChosen(read, place)) {
+            kept.stage(read.staged);
+          }
+        });
+  }
+
+  private @Nullable Staged staged(JsonNode resource, int file) {
+    return Elements.type(resource).equals(Bundles.TYPE)
+        ? null
+        : kept.ready(
+            Trimmed.of(resource, notation, manifests.time()),
+            Copy.of(resource, export.timeOf(file)));
+  }
+
+  private JsonNode ifNeeded(JsonNode resource) {
+    return resource.has(Bundles.DELETED) || survey.isRepeated(resource)
+        ? resource
+        : MissingNode.getInstance();
+  }
+
+  private boolean isChosen(Read read, Place place) {
+    return read.whole.isMissingNode() || copies.counts(read.whole, place);
   }
 
   private void learn() throws IOException {
     Set<String> types = new HashSet<>(References.KEPT.keySet());
-    Stream.of("Encounter", "DiagnosticReport").filter(survey::needsHelpFrom).forEach(types::add);
-    readEach(types, (resource, _) -> references.learn(resource));
+    Stream.of("Encounter", "DiagnosticReport")
+        .filter(type -> survey.needsHelpFrom(type) || kept.hasAny())
+        .forEach(types::add);
+    types.add("Patient");
     var hasLinks = new AtomicBoolean();
     readEach(
-        Set.of("Patient"),
-        (patient, _) -> {
-          patients.learn(patient);
-          if (patient.has("link")) {
-            hasLinks.set(true);
+        types,
+        resource -> {
+          if (!Elements.type(resource).equals("Patient")) {
+            references.learn(resource);
+          } else {
+            patients.learn(resource);
+            hasLinks.compareAndSet(false, resource.has("link"));
           }
         });
     if (hasLinks.get()) {
-      readEach(Set.of("Patient"), (patient, _) -> patients.learnLinks(patient));
-      readEach(
-          Set.of("Patient"),
-          (patient, _) -> {
-            if (patients.hasUnknownLink(patient)) {
-              intake.toEverySite(NeededRows.PATIENTS.asEvent("", 0));
-            }
-            for (MergeLink link : patients.linksOf(patient, isDelta())) {
-              intake.toEverySite(link.asMemo(Copies.versionOf(patient)));
-            }
-          });
+      readEach(Set.of("Patient"), patients::learnLinks);
     }
   }
 
   /** Passes on the copy that counts of each resource of these types. */
-  private void readEach(Set<String> types, Export.Sink<JsonNode> sink) throws IOException {
+  private void readEach(Set<String> types, Pipeline.Sink<JsonNode> sink) throws IOException {
     export.read(
         file -> types.stream().anyMatch(type -> survey.filesOf(type).get(file)),
-        (type, field) -> (type.isEmpty() || types.contains(type)) && Resources.reads("", field),
-        resource -> resource,
+        (type, field) -> (type.isEmpty() || types.contains(type)) && Resources.reads(type, field),
+        (resource, _) -> resource,
         (resource, place) -> {
-          if (types.contains(Elements.type(resource))
+          String type = Elements.type(resource);
+          if (types.contains(type)
               && !resource.has(Bundles.DELETED)
-              && copies.counts(resource, place)) {
-            sink.accept(resource, place);
+              && copies.counts(resource, place)
+              && !kept.isOutdated(type, Elements.id(resource))) {
+            sink.accept(resource);
+          }
+        });
+    kept.read(types::contains, (_, resource) -> resource, sink);
+  }
+
+  private void convert(boolean hasHistory) throws IOException {
+    Resources resources = resourcesIn(notation, hasHistory);
+    export.read(
+        _ -> true,
+        Resources::reads,
+        (resource, file) -> read(resource, file, resources),
+        this::take);
+
+    Map<Notation, Resources> byNotation = new ConcurrentHashMap<>();
+    kept.read(
+        _ -> true,
+        (copy, resource) -> {
+          Converted converted =
+              byNotation
+                  .computeIfAbsent(
+                      Trimmed.notationOf(resource), one -> resourcesIn(one, hasHistory))
+                  .convert(resource, resource.path(Trimmed.EXPORTED));
+          if (!converted.lacks().isEmpty() && kept.mayHaveLost(copy)) {
+            lacks.noteOfKept(converted.lacks());
+          }
+          return converted.holdsEvents() ? ready(converted) : List.<Intake.Ready>of();
+        },
+        rows -> {
+          for (Intake.Ready row : rows) {
+            intake.take(intake.keptTally(), 0, row);
           }
         });
   }
 
-  private void convert(Notation notation) throws IOException {
-    var encounters =
-        new Encounters(
-            references,
-            survey,
-            intake.visitMap(),
-            isDelta(),
-            intake.siteChooser().hasChoice(),
-            notation);
-    var resources = new Resources(patients, encounters, intake.siteChooser(), manifests.time());
-
-    export.read(_ -> true, Resources::reads, resource -> read(resource, resources), this::take);
+  private Resources resourcesIn(Notation written, boolean hasHistory) {
+    var encounters = new Encounters(references, intake.visitMap(), written);
+    return new Resources(patients, encounters, intake.siteChooser(), hasHistory);
   }
 
-  private Read read(JsonNode resource, Resources resources) {
+  private List<Intake.Ready> ready(Converted converted) {
+    return converted.entries().stream().map(intake::ready).toList();
+  }
+
+  private Read read(JsonNode resource, int file, Resources resources) {
     String type = Elements.type(resource);
     String id = Elements.id(resource);
+    Staged staged = kept.isFirst() ? staged(resource, file) : null;
     if (resource.has(Bundles.DELETED) || type.equals(Bundles.TYPE)) {
-      return new Read(type, id, resource, List.of(), false, null, "");
+      return new Read(type, id, resource, staged, List.of(), false, "");
     }
-    Converted converted = resources.convert(resource);
-    String meaning =
-        id.isEmpty() ? "" : references.meaning(type, id, converted.entries().getFirst());
+    Converted converted = resources.convert(resource, manifests.time());
     return new Read(
         type,
         id,
-        survey.isRepeated(resource) ? resource : MissingNode.getInstance(),
-        converted.entries().stream().map(intake::ready).toList(),
+        ifNeeded(resource),
+        staged,
+        ready(converted),
         converted.holdsEvents(),
-        meaning.isEmpty() ? null : Memos.of(type, id, Copies.versionOf(resource), meaning),
-        converted.lacks());
+        isStrayWard(resource, resources) ? "Encounter" : converted.lacks());
+  }
+
+  /**
+   * Its stay would be in the export that came before this delta, and none with visits was loaded.
+   */
+  private boolean isStrayWard(JsonNode resource, Resources resources) {
+    String whole = mayLackStays ? resources.stayOf(resource) : "";
+    return !whole.isEmpty() && !survey.has("Encounter", whole);
   }
 
   private void take(Read read, Place place) throws IOException {
     if (read.type.equals(Bundles.TYPE)) {
       return;
-    } else if (!read.whole.isMissingNode() && !copies.counts(read.whole, place)) {
+    } else if (!isChosen(read, place)) {
       if (read.holdsEvents) {
         copies.requireOutdated(read.whole, place, patients);
-      } else if (read.memo != null) {
+      } else if (References.KEPT.containsKey(read.type)) {
         copies.requireOutdatedOrAlike(read.whole, place);
       }
       skip("the export has it again, in the same or a later version", place);
+      return;
+    }
+    if (read.staged != null) {
+      kept.stage(read.staged);
+      hasSubset |= read.holdsEvents && new KeptCopy(read.staged.row()).copy().isSubsetted();
+    }
+    if (read.holdsEvents) {
+      intake.declared().table(read.type);
+    }
+    if (kept.isOutdated(read.type, read.id)) {
+      skip("an earlier load had a later or fuller version of it", place);
     } else if (read.whole.has(Bundles.DELETED)) {
-      intake.toEverySite(Withdrawals.of(read.type, read.id, copies.deletion(read.whole, place)));
       skip("it is a deletion, which takes back the resource's events", place);
     } else {
-      if (read.holdsEvents || read.memo != null) {
-        intake.declared().table(read.type);
-      }
-      if (read.memo != null && !read.holdsEvents) {
-        intake.toEverySite(read.memo);
-      }
       if (!read.lacks.isEmpty()) {
-        noteLack(read.lacks, place);
+        lacks.note(read.lacks, export, place);
       }
       for (Intake.Ready row : read.rows) {
         take(row, place);
       }
     }
-  }
-
-  /** A resource without its drug or patient would take someone out of cohorts unseen. */
-  private void noteLack(String type, Place place) {
-    if (!lacking.contains(type)) {
-      String problem =
-          "this needs a %s that the export lacks; put all %1$s resources beside the export's files, or give --yes to do without it"
-              .formatted(type);
-      intake.declared().stop(String.valueOf(export.bad(place, problem).getMessage()));
-    }
-    lacking.add(type);
   }
 
   private void skip(String reason, Place place) throws IOException {
@@ -213,35 +312,25 @@ public final class FhirImport {
     return manifests.isDelta() || survey.hasDeletions();
   }
 
-  private void declare() throws IOException {
-    patients.declareMerges(intake.declared());
-    for (var merge : intake.declared().successors().entrySet()) {
-      intake.toEverySite(Memos.ofMerge(merge.getKey(), merge.getValue()));
-    }
-    manifests.declareTimes(intake.declared());
-    manifests.types().stream().filter(Resources::holdsEvents).forEach(intake.declared()::table);
-    for (Path file : export.files()) {
-      if (file.toFile().length() == 0) {
-        FhirFiles.typesNamedBy(file).forEach(intake.declared()::table);
-      }
-    }
+  private void declare() {
+    var declared = intake.declared();
+    patients.declareMerges(declared);
+    typesIn(export, survey).stream()
+        .filter(type -> Resources.holdsEvents(type) || References.KEPT.containsKey(type))
+        .forEach(declared::table);
     if (isDelta()) {
-      intake.declared().error("The export has only what changed since an earlier one.");
+      declared.error("The export has only what changed since an earlier one.");
     }
     if (manifests.listErrors() || survey.counts().containsKey("OperationOutcome")) {
-      intake
-          .declared()
-          .error("The server reported errors with this export, so it may lack resources.");
+      declared.error("The server reported errors with this export, so it may lack resources.");
     }
-    for (Multiset.Entry<String> type : lacking.entrySet()) {
-      intake
-          .declared()
-          .error(
-              String.format(
-                  Locale.ROOT,
-                  "The export lacks the %s of %,d of its resources; load it again with all %1$s resources beside it.",
-                  type.getElement(),
-                  type.getCount()));
+    if (survey.lacksLastPage()) {
+      declared.error("A Bundle of the export goes on in another page, which is not here.");
     }
+    if (hasSubset && kept.replacesUnkept()) {
+      declared.stop(
+          "This export has copies that are marked SUBSETTED, and the site's may be whole. Export it without _elements, or give --yes to take these in their place");
+    }
+    lacks.declareTo(declared);
   }
 }

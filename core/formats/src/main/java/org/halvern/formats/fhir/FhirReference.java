@@ -1,9 +1,12 @@
 package org.halvern.formats.fhir;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.halvern.formats.fhir.Elements.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
 
 /**
  * What a FHIR Reference points at. Each part is empty if it does not say.
@@ -13,6 +16,10 @@ import com.google.common.base.Ascii;
  * @param token the {@code system|value} of a reference by identifier
  */
 record FhirReference(String server, String type, String id, String token) {
+  /** The system of an identifier whose value is the {@link #digest} of another. */
+  static final String DIGESTS = "urn:halvern:digest";
+
+  private static final int DIGEST_BYTES = 12;
   private static final String UUID = "urn:uuid:";
   private static final String SEARCH = "?identifier=";
 
@@ -58,6 +65,22 @@ record FhirReference(String server, String type, String id, String token) {
     return value.isEmpty() ? "" : text(identifier.path("system")) + "|" + value;
   }
 
+  /** Identifiers are compared by this, which is all that is kept of them. */
+  static String digest(String token) {
+    if (token.isEmpty()) {
+      return "";
+    } else if (token.startsWith(DIGESTS + "|")) {
+      return token.substring(DIGESTS.length() + 1);
+    }
+    byte[] hash = Hashing.sha256().hashBytes(token.getBytes(UTF_8)).asBytes();
+    return BaseEncoding.base64Url().encode(hash, 0, DIGEST_BYTES);
+  }
+
+  /** How a resource of this type is indexed by one of its identifiers. */
+  static String keyOf(String type, JsonNode identifier) {
+    return type + "?" + digest(token(identifier));
+  }
+
   boolean isAbsent() {
     return id.isEmpty() && token.isEmpty();
   }
@@ -76,7 +99,7 @@ record FhirReference(String server, String type, String id, String token) {
 
   /** How the resource is indexed, if it is of that type. */
   String key(String wanted) {
-    return id.isEmpty() ? wanted + "?" + token : wanted + "/" + id;
+    return id.isEmpty() ? wanted + "?" + digest(token) : wanted + "/" + id;
   }
 
   /** The resource that this names inside the container; a missing node if there is none. */

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.halvern.formats.TextInput;
-import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Refusal;
 
@@ -90,13 +89,21 @@ final class Manifests {
     return pages.isEmpty() ? MissingNode.getInstance() : pages.getLast().path("transactionTime");
   }
 
-  void declareTimes(Declared declared) {
-    for (JsonNode page : pages) {
-      String request = text(page.path("request"));
-      boolean isWhole =
-          !request.isEmpty() && !OF_A_PART.matcher(request).find() && !listsErrors(page);
-      declared.exportedAt(timeOf(page), isWhole);
-    }
+  /** In milliseconds, the time of the newest. */
+  long newest() {
+    return pages.stream().mapToLong(Manifests::timeOf).max().orElse(ResourceVersion.NO_TIME);
+  }
+
+  /** Of several that seem to be of all resources, the oldest, since each may be of other types. */
+  long wholeAt() {
+    return pages.stream()
+        .filter(page -> !listsErrors(page) && page.path("deleted").isEmpty())
+        .filter(page -> !text(page.path("request")).isEmpty())
+        .filter(page -> !OF_A_PART.matcher(text(page.path("request"))).find())
+        .mapToLong(Manifests::timeOf)
+        .filter(time -> time != ResourceVersion.NO_TIME)
+        .min()
+        .orElse(ResourceVersion.NO_TIME);
   }
 
   /** In milliseconds, the time of the manifests that lie nearest to a file, if they agree. */
@@ -161,7 +168,7 @@ final class Manifests {
             .count();
   }
 
-  private static boolean hasNextPage(JsonNode page) {
+  static boolean hasNextPage(JsonNode page) {
     return page.path("link").findValuesAsText("relation").contains("next");
   }
 

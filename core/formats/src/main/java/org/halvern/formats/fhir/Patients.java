@@ -6,26 +6,32 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
-import org.halvern.formats.EventFields;
 import org.halvern.formats.source.Declared;
-import org.halvern.formats.source.MergeLink;
 import org.halvern.formats.table.CellText;
+import org.jspecify.annotations.Nullable;
 
 /** Says to whom a resource happened. Once all is learnt, any number of threads may ask. */
 final class Patients {
   /** An identifier that more records share is a placeholder. */
   private static final int MAX_RECORDS_OF_ONE = 8;
 
+  /** Which of two counts must not depend on the order in which they are read. */
+  private static final BinaryOperator<String> FIRST =
+      BinaryOperator.minBy(Comparator.naturalOrder());
+
   /** What else R4 allows as a subject. */
-  private static final List<String> OTHER_SUBJECTS = List.of("Group", "Device", "Location");
+  static final List<String> OTHER_SUBJECTS = List.of("Group", "Device", "Location");
 
   /**
    * @param id of the record that counts; empty if there is a problem
@@ -42,13 +48,12 @@ final class Patients {
     }
   }
 
-  private final Survey survey;
   private final JsonIndex index;
   private final Map<String, String> successors = new HashMap<>();
+  private final Map<String, String> claimants = new HashMap<>();
   private final String ownServer;
 
-  Patients(Survey survey, String ownServer, JsonIndex index) {
-    this.survey = survey;
+  Patients(String ownServer, JsonIndex index) {
     this.index = index;
     this.ownServer = ownServer;
   }
@@ -69,17 +74,17 @@ final class Patients {
   void learn(JsonNode patient) throws IOException {
     String id = Elements.id(patient);
     for (JsonNode identifier : patient.path("identifier")) {
-      String key = "Patient?" + FhirReference.token(identifier);
+      String key = FhirReference.keyOf("Patient", identifier);
       ArrayNode ids = JsonNodeFactory.instance.arrayNode();
       index.get(key).forEach(ids::add);
       if (ids.size() <= MAX_RECORDS_OF_ONE) {
         index.put(List.of(key), ids.add(id));
       }
     }
-    if (isDead(patient)
-        || !Elements.first(patient, "deceasedBoolean", "deceasedDateTime").isMissingNode()) {
-      index.put(List.of("Patient/" + id), BooleanNode.TRUE);
-    }
+    boolean tellsOfDeath =
+        isDead(patient)
+            || !Elements.first(patient, "deceasedBoolean", "deceasedDateTime").isMissingNode();
+    index.put(List.of("Patient/" + id), BooleanNode.valueOf(tellsOfDeath));
   }
 
   /** After every patient has been learnt, since a link may name one by an identifier. */
@@ -87,41 +92,16 @@ final class Patients {
     String id = Elements.id(patient);
     // Under any other type both records stay in use, and other sites may know either pseudonym.
     linked(patient, "replaced-by").forEach(other -> successors.put(id, other));
-    linked(patient, "replaces").forEach(other -> successors.putIfAbsent(other, id));
+    linked(patient, "replaces").forEach(other -> claimants.merge(other, id, FIRST));
   }
 
-  /** What the resource says of merges, once all links are learnt. */
-  List<MergeLink> linksOf(JsonNode patient, boolean isDelta) {
-    String id = Elements.id(patient);
-    boolean mayGiveEvents = isDead(patient) || !isReplaced(id, isDelta);
-    boolean hasLink = !linked(patient, "replaced-by").isEmpty();
-    return Stream.concat(
-            Stream.of(new MergeLink(id, id, hasLink, mayGiveEvents ? survivor(id) : "")),
-            linked(patient, "replaces").stream().map(other -> new MergeLink(id, other, true, "")))
-        .filter(link -> !survivor(link.merged()).equals(link.merged()))
-        .filter(
-            link ->
-                Stream.of(id, link.merged(), link.survivor())
-                    .allMatch(text -> text.length() <= EventFields.MAX_TEXT_CHARS))
-        .distinct()
-        .toList();
+  static boolean isMerge(JsonNode link) {
+    return Set.of("replaced-by", "replaces").contains(text(link.path("type")));
   }
 
   /** Whether another record's birth and sex count in place of this one's. */
-  boolean isReplaced(String id, boolean isDelta) {
-    return !survivor(id).equals(id) && (isInExport(survivor(id)) || isDelta);
-  }
-
-  /** Whether a merge names a record by an identifier that no Patient of the export has. */
-  boolean hasUnknownLink(JsonNode patient) {
-    return patient
-        .path("link")
-        .valueStream()
-        .filter(link -> Set.of("replaced-by", "replaces").contains(text(link.path("type"))))
-        .map(link -> FhirReference.of(link.path("other")))
-        .anyMatch(
-            other ->
-                other.id().isEmpty() && !other.token().isEmpty() && idsOf(other.token()).isEmpty());
+  boolean isReplaced(String id) {
+    return !survivor(id).equals(id) && isInExport(survivor(id));
   }
 
   private List<String> linked(JsonNode patient, String type) {
@@ -142,7 +122,7 @@ final class Patients {
   }
 
   void declareMerges(Declared declared) {
-    for (String id : successors.keySet()) {
+    for (String id : Sets.union(successors.keySet(), claimants.keySet())) {
       if (!survivor(id).equals(id)) {
         declared.merged(id, survivor(id));
       }
@@ -151,11 +131,11 @@ final class Patients {
 
   /** The record into which this one was merged, however many times over; or else itself. */
   String survivor(String id) {
-    if (!successors.containsKey(id)) {
+    if (successor(id) == null) {
       return id;
     }
     List<String> chain = new ArrayList<>();
-    for (String next = id; next != null; next = successors.get(next)) {
+    for (String next = id; next != null; next = successor(next)) {
       if (chain.contains(next)) {
         return Collections.min(chain.subList(chain.indexOf(next), chain.size()));
       }
@@ -164,13 +144,22 @@ final class Patients {
     return chain.getLast();
   }
 
+  /** A record's own link goes before another's claim to replace it. */
+  private @Nullable String successor(String id) {
+    return successors.getOrDefault(id, claimants.get(id));
+  }
+
   boolean isInExport(String id) {
-    return survey.has("Patient", id);
+    return has("Patient", id);
+  }
+
+  private boolean has(String type, String id) {
+    return !index.get(type + "/" + id).isMissingNode();
   }
 
   /** Whether the export's record of the patient says that they are dead, or that they are not. */
   boolean tellsOfDeath(String id) {
-    return !index.get("Patient/" + id).isMissingNode();
+    return index.get("Patient/" + id).asBoolean();
   }
 
   /**
@@ -210,7 +199,7 @@ final class Patients {
     }
     return subject.type().isEmpty()
         && !isInExport(subject.id())
-        && OTHER_SUBJECTS.stream().anyMatch(type -> survey.has(type, subject.id()));
+        && OTHER_SUBJECTS.stream().anyMatch(type -> has(type, subject.id()));
   }
 
   private Subject byIdentifiers(Stream<String> tokens) {
@@ -234,6 +223,10 @@ final class Patients {
   private List<String> idsOf(String token) {
     return token.isEmpty()
         ? List.of()
-        : index.get("Patient?" + token).valueStream().map(Elements::text).toList();
+        : index
+            .get("Patient?" + FhirReference.digest(token))
+            .valueStream()
+            .map(Elements::text)
+            .toList();
   }
 }

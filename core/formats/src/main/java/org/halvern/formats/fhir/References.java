@@ -12,10 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.fhir.Elements.Coding;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.NeededRows;
 
 /**
  * Follows references to drugs, locations, organizations and encounters, whether they are contained
@@ -30,7 +27,9 @@ record References(JsonIndex index, String ownServer) {
           "Medication", Set.of("id", "code", "ingredient", "contained"),
           "Substance", Set.of("id", "code"),
           "Location", Set.of("id", "type", "partOf"),
-          "Organization", Set.of("id"));
+          "Organization", Set.of("id"),
+          "Group", Set.of("id"),
+          "Device", Set.of("id"));
 
   /** Intensive, coronary, pediatric and neonatal care units, in HL7's RoleCode and SNOMED CT. */
   private static final Set<String> INTENSIVE_CARE =
@@ -41,6 +40,36 @@ record References(JsonIndex index, String ownServer) {
 
   static JsonNode visitElement(JsonNode resource) {
     return Elements.first(resource, "encounter", "context");
+  }
+
+  /** For an Encounter, the one that it is part of. */
+  static FhirReference visitReference(JsonNode resource) {
+    return FhirReference.of(
+        Elements.type(resource).equals("Encounter")
+            ? resource.path("partOf")
+            : visitElement(resource));
+  }
+
+  static boolean isFoundByIdentifier(String type) {
+    return KEPT.containsKey(type) || type.equals("Patient") || type.equals("Encounter");
+  }
+
+  /** Whether an Encounter that lists the resource gives it its visit, or a report its date. */
+  static boolean mayBeListed(JsonNode resource) {
+    return switch (Elements.type(resource)) {
+      case "Condition", "Procedure" -> visitReference(resource).id().isEmpty();
+      case "Observation" -> text(resource.path("effectiveDateTime")).isEmpty();
+      default -> false;
+    };
+  }
+
+  static String keyOfDiagnosis(JsonNode diagnosis) {
+    FhirReference listed = FhirReference.of(diagnosis.path("condition"));
+    return listed.key(listed.mayBe("Condition") ? "Condition" : "Procedure");
+  }
+
+  static String typeOfIngredient(JsonNode item) {
+    return FhirReference.of(item).mayBe("Medication") ? "Medication" : "Substance";
   }
 
   /** The codes and references in what is kept of a resource, in no order. */
@@ -60,27 +89,25 @@ record References(JsonIndex index, String ownServer) {
     String type = Elements.type(resource);
     List<String> keys = new ArrayList<>();
     for (JsonNode identifier : resource.path("identifier")) {
-      keys.add(type + "?" + FhirReference.token(identifier));
+      keys.add(FhirReference.keyOf(type, identifier));
     }
     switch (type) {
       case "Encounter" -> {
         for (JsonNode diagnosis : resource.path("diagnosis")) {
-          FhirReference listed = FhirReference.of(diagnosis.path("condition"));
-          String key =
-              "visit of " + listed.key(listed.mayBe("Condition") ? "Condition" : "Procedure");
+          String key = "visit of " + keyOfDiagnosis(diagnosis);
           // A problem that many visits list began in none of them, as far as they say.
           JsonNode known = index.get(key);
           boolean isFirst = known.isMissingNode() || text(known).equals(Elements.id(resource));
           index.put(List.of(key), TextNode.valueOf(isFirst ? Elements.id(resource) : ""));
         }
-        index.put(keys, TextNode.valueOf(Elements.id(resource)));
+        putLeast(keys, TextNode.valueOf(Elements.id(resource)));
       }
       case "DiagnosticReport" -> {
         JsonNode time = Elements.first(resource, "effectiveDateTime", "effectivePeriod");
         String known = time.isMissingNode() ? "issue of " : "time of ";
         time = time.isMissingNode() ? Elements.first(resource, "issued") : time;
         if (!time.isMissingNode()) {
-          index.put(
+          putLeast(
               resource
                   .path("result")
                   .valueStream()
@@ -91,18 +118,31 @@ record References(JsonIndex index, String ownServer) {
       }
       default -> {
         keys.add(type + "/" + Elements.id(resource));
-        index.put(
+        putLeast(
             keys, ((ObjectNode) resource).deepCopy().retain(KEPT.getOrDefault(type, Set.of())));
       }
     }
   }
 
-  /** Whether the reference is an identifier that no Encounter of the export has. */
-  boolean lacksEncounter(FhirReference visit) {
-    return visit.id().isEmpty()
-        && !visit.isAbsent()
-        && visit.mayBe("Encounter")
-        && index.get(visit.key("Encounter")).isMissingNode();
+  /** Which of two counts for one key must not depend on the order in which they are read. */
+  private void putLeast(List<String> keys, JsonNode value) throws IOException {
+    List<String> won = new ArrayList<>(keys.size());
+    for (String key : keys) {
+      JsonNode known = index.get(key);
+      if (known.isMissingNode() || rankOf(value).compareTo(rankOf(known)) < 0) {
+        won.add(key);
+      }
+    }
+    if (!won.isEmpty()) {
+      index.put(won, value);
+    }
+  }
+
+  /** An id, a time, or the start and end of a period. */
+  private static String rankOf(JsonNode value) {
+    return value.isObject()
+        ? text(Elements.first(value, "id", "start")) + " " + text(value.path("end"))
+        : text(value);
   }
 
   /** The id of the resource's encounter, or empty. */
@@ -149,38 +189,16 @@ record References(JsonIndex index, String ownServer) {
   }
 
   /** Also for a room or a bed of such a unit. */
-  boolean isIntensiveCare(JsonNode reference, JsonNode container, Entry entry) {
+  boolean isIntensiveCare(JsonNode reference, JsonNode container) {
     JsonNode next = reference;
     for (int depth = 0; depth < MAX_DEPTH && !FhirReference.of(next).isAbsent(); depth++) {
       JsonNode location = follow(next, "Location", container);
-      if (location.isMissingNode()) {
-        entry.needs(NeededRows.LOCATIONS);
-      } else if (isIntensiveCareUnit(location)) {
+      if (isIntensiveCareUnit(location)) {
         return true;
       }
       next = location.path("partOf");
     }
     return false;
-  }
-
-  /** What this resource gives to those that refer to it, for {@link Memos}; or empty. */
-  String meaning(String type, String id, Entry entry) {
-    return switch (type) {
-      case "Medication", "Substance" -> {
-        JsonNode drug = index.get(type + "/" + id);
-        List<Coding> codings = new ArrayList<>();
-        addDrug(drug, drug, codings, new Entry(type, id, ""), 0);
-        yield Memos.meaningOfDrug(codings.stream().map(one -> one.spelledIn("drug")).toList());
-      }
-      case "Location" -> {
-        JsonNode location = index.get("Location/" + id);
-        boolean isUnit =
-            isIntensiveCareUnit(location)
-                || isIntensiveCare(location.path("partOf"), location, entry);
-        yield isUnit ? Memos.PRESENT : Memos.NOTHING;
-      }
-      default -> "";
-    };
   }
 
   private static boolean isIntensiveCareUnit(JsonNode location) {
@@ -189,9 +207,9 @@ record References(JsonIndex index, String ownServer) {
   }
 
   /** The codes of a drug and of its active ingredients. */
-  List<Coding> drugCodings(JsonNode resource, JsonNode container, Entry entry) {
+  List<Coding> drugCodings(JsonNode resource, JsonNode container) {
     List<Coding> codings = Elements.codings(resource.path("medicationCodeableConcept"));
-    addDrug(medication(resource, container), container, codings, entry, 0);
+    addDrug(medication(resource, container), container, codings, 0);
     return codings;
   }
 
@@ -203,20 +221,14 @@ record References(JsonIndex index, String ownServer) {
     return follow(resource.path("medicationReference"), "Medication", container);
   }
 
-  private void addDrug(
-      JsonNode drug, JsonNode container, List<Coding> codings, Entry entry, int depth) {
+  private void addDrug(JsonNode drug, JsonNode container, List<Coding> codings, int depth) {
     codings.addAll(Elements.codings(drug.path("code")));
     JsonNode holder = drug.has("contained") ? drug : container;
     for (JsonNode ingredient : drug.path("ingredient")) {
       if (ingredient.path("isActive").asBoolean(true) && depth < 2) {
         codings.addAll(Elements.codings(ingredient.path("itemCodeableConcept")));
         JsonNode item = ingredient.path("itemReference");
-        String type = FhirReference.of(item).mayBe("Medication") ? "Medication" : "Substance";
-        JsonNode named = follow(item, type, holder);
-        if (named.isMissingNode() && !FhirReference.of(item).isAbsent()) {
-          entry.needs(NeededRows.MEDICATIONS);
-        }
-        addDrug(named, holder, codings, entry, depth + 1);
+        addDrug(follow(item, typeOfIngredient(item), holder), holder, codings, depth + 1);
       }
     }
   }

@@ -12,7 +12,6 @@ import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Patients.Subject;
-import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Records;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.When;
@@ -26,7 +25,17 @@ final class Resources {
 
   /** What tells whose the events are that a resource of another type contains. */
   private static final Set<String> OF_ANY_TYPE =
-      Set.of("id", "meta", "status", "contained", "subject", "patient", "encounter", "context");
+      Set.of(
+          "id",
+          "meta",
+          "status",
+          "contained",
+          "subject",
+          "patient",
+          "encounter",
+          "context",
+          "modifierExtension",
+          "implicitRules");
 
   /**
    * What a resource became.
@@ -41,26 +50,42 @@ final class Resources {
   private final ClinicalResources clinical;
   private final SiteChooser siteChooser;
   private final Notation notation;
-  private final JsonNode exportTime;
+  private final boolean hasHistory;
 
   /**
-   * @param exportTime a missing node if it is not known
+   * @param hasHistory whether the source has any resource of a type that {@link #isHistory}
    */
-  Resources(
-      Patients patients, Encounters encounters, SiteChooser siteChooser, JsonNode exportTime) {
+  Resources(Patients patients, Encounters encounters, SiteChooser siteChooser, boolean hasHistory) {
     this.patients = patients;
     this.references = encounters.references();
     this.encounters = encounters;
     this.notation = encounters.notation();
     this.clinical = new ClinicalResources(references, notation);
     this.siteChooser = siteChooser;
-    this.exportTime = exportTime;
+    this.hasHistory = hasHistory;
   }
 
   static boolean holdsEvents(String type) {
-    return ClinicalResources.TYPES.contains(type)
-        || type.equals("Patient")
-        || type.equals("Encounter");
+    return isHistory(type) || type.equals("Patient");
+  }
+
+  /** Whether the type tells what happened to a patient, as against who they are. */
+  static boolean isHistory(String type) {
+    return ClinicalResources.TYPES.contains(type) || type.equals("Encounter");
+  }
+
+  /** Those of the resource and what it contains that are history. */
+  static List<JsonNode> partsOf(JsonNode resource) {
+    List<JsonNode> parts = new ArrayList<>(1);
+    if (isHistory(Elements.type(resource))) {
+      parts.add(resource);
+    }
+    for (JsonNode contained : resource.path("contained")) {
+      if (isHistory(Elements.type(contained))) {
+        parts.add(contained);
+      }
+    }
+    return parts;
   }
 
   /** Whether an element is of use. The type is empty if it is not known yet. */
@@ -68,22 +93,20 @@ final class Resources {
     return (type.isEmpty() || holdsEvents(type))
         ? !UNUSED.contains(field)
         : OF_ANY_TYPE.contains(field)
+            || (field.equals("identifier") && References.isFoundByIdentifier(type))
             || References.KEPT.getOrDefault(type, Set.of()).contains(field);
   }
 
-  Converted convert(JsonNode resource) {
+  /**
+   * @param exportTime a missing node if it is not known
+   */
+  Converted convert(JsonNode resource, JsonNode exportTime) {
     String type = Elements.type(resource);
     String id = Elements.id(resource);
     OtherVersions.refuse(type, resource);
-    List<JsonNode> parts = new ArrayList<>(1);
-    if (holdsEvents(type) && !type.equals("Patient")) {
-      parts.add(resource);
-    }
-    for (JsonNode contained : resource.path("contained")) {
-      if (holdsEvents(Elements.type(contained)) && !Elements.type(contained).equals("Patient")) {
-        OtherVersions.refuse(Elements.type(contained), contained);
-        parts.add(contained);
-      }
+    List<JsonNode> parts = partsOf(resource);
+    for (JsonNode part : parts.subList(isHistory(type) ? 1 : 0, parts.size())) {
+      OtherVersions.refuse(Elements.type(part), part);
     }
     if (!holdsEvents(type) && parts.isEmpty()) {
       return new Converted(
@@ -99,9 +122,7 @@ final class Resources {
                 resource);
     String whyVoid = Standing.whyVoid(resource);
     if (subject.isUnknown() && whyVoid.isEmpty()) {
-      // Not as a resource, which would take back what an earlier, fuller export said of it.
-      return new Converted(
-          List.of(Entry.skipped(subject.problem()).needs(NeededRows.PATIENTS)), true, "Patient");
+      return new Converted(List.of(Entry.skipped(subject.problem())), true, "Patient");
     }
     Entry entry = entry(resource, id, subject);
     if (!whyVoid.isEmpty()) {
@@ -109,22 +130,23 @@ final class Resources {
       return new Converted(List.of(entry), true, "");
     } else if (references.lacksMedicationOf(resource, resource)
         && Standing.of(type, resource).whyNoEvent().isEmpty()) {
-      FhirReference drug = FhirReference.of(resource.path("medicationReference"));
-      Entry skipped =
-          Entry.skipped("its Medication is not in the export")
-              .needs(NeededRows.MEDICATIONS)
-              .lacks(
-                  "Medication",
-                  drug.isContained() || drug.isForeignTo(references.ownServer()) ? "" : drug.id());
+      Entry skipped = Entry.skipped("its Medication is not in the export");
       return new Converted(List.of(skipped), true, "Medication");
     }
     if (type.equals("Patient")) {
-      addPatient(resource, entry);
+      addPatient(resource, exportTime, entry);
     }
     boolean lacksBirth =
         ClinicalResources.statesAge(resource) && !patients.isInExport(subject.id());
     return new Converted(
         addParts(parts, resource, subject, entry), true, lacksBirth ? "Patient" : "");
+  }
+
+  /** The id of the Encounter that an inpatient one is part of, or empty. */
+  String stayOf(JsonNode resource) {
+    return Elements.type(resource).equals("Encounter") && encounters.isClassedInpatient(resource)
+        ? references.encounterId(References.visitReference(resource), resource)
+        : "";
   }
 
   private Entry entry(JsonNode resource, String key, Subject subject) {
@@ -142,11 +164,8 @@ final class Resources {
       entry.inVisit(key).placeAt(siteChooser.siteOf(references.providerOf(resource)));
     } else {
       entry.inVisit(references.visitOf(resource));
-      if (references.lacksEncounter(FhirReference.of(References.visitElement(resource)))) {
-        entry.needs(NeededRows.VISITS);
-      }
     }
-    return entry.asResource(Copies.versionOf(resource));
+    return entry.asResource(Copy.versionOf(resource));
   }
 
   /** The resource's entry, and one more for each contained resource that is another patient's. */
@@ -200,16 +219,17 @@ final class Resources {
         || (type.equals("Patient") && !patients.resolve(focus, container).isSameAs(subject));
   }
 
-  private void addPatient(JsonNode patient, Entry entry) {
+  private void addPatient(JsonNode patient, JsonNode exportTime, Entry entry) {
     String id = Elements.id(patient);
     String survivor = patients.survivor(id);
-    boolean isReplaced = patients.isReplaced(id, encounters.isDelta());
+    boolean isReplaced = patients.isReplaced(id);
     boolean dies = Patients.isDead(patient) && !(isReplaced && patients.tellsOfDeath(survivor));
     if (dies) {
       When death = Elements.start(patient.path("deceasedDateTime"), notation);
       entry
           .death(death)
-          .orElse(death == null ? Elements.start(knownDeadBy(patient), notation) : null);
+          .orElse(
+              death == null ? Elements.start(knownDeadBy(patient, exportTime), notation) : null);
     }
     if (!isReplaced) {
       entry.birth(Elements.start(birth(patient), notation));
@@ -221,11 +241,7 @@ final class Resources {
   }
 
   /** Without the patient's history, only the record's own time shows how long they lived. */
-  private JsonNode knownDeadBy(JsonNode patient) {
-    boolean hasHistory =
-        !encounters.isDelta()
-            && encounters.survey().counts().keySet().stream()
-                .anyMatch(type -> holdsEvents(type) && !type.equals("Patient"));
+  private JsonNode knownDeadBy(JsonNode patient, JsonNode exportTime) {
     JsonNode updated = patient.path("meta").path("lastUpdated");
     return hasHistory ? patient.path("") : updated.isMissingNode() ? exportTime : updated;
   }

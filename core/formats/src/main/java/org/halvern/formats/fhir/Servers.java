@@ -5,7 +5,9 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import java.io.IOException;
 import java.util.Comparator;
+import java.util.Set;
 import org.halvern.model.Refusal;
 
 /** The servers that an export's references to patients name, and which of them is its own. */
@@ -39,7 +41,8 @@ final class Servers {
    *
    * @param stated the base URL that the user gave, or empty
    */
-  String own(Manifests manifests, String stated, Survey survey) {
+  String own(Manifests manifests, String stated, Survey survey, KeptResources kept)
+      throws IOException {
     if (!stated.isEmpty()) {
       String url = CharMatcher.is('/').trimTrailingFrom(stated);
       return FhirReference.server(url.contains("://") ? url : "://" + url);
@@ -49,10 +52,18 @@ final class Servers {
             .filter(server -> !server.isEmpty())
             .max(Comparator.comparing(manifests::areFrom).thenComparingInt(counts::count))
             .orElse("");
+    String known = kept.ownServer();
+    boolean isAsBefore =
+        likeliest.isEmpty()
+            || manifests.areFrom(known)
+            || (!manifests.areFrom(likeliest) && (counts.contains(known) || counts.contains("")));
+    if (!known.isEmpty() && isAsBefore) {
+      return known;
+    }
     boolean isSure =
-        (counts.elementSet().size() <= 1 && !manifests.nameTheirServer())
+        (counts.elementSet().size() <= 1 && !manifests.nameTheirServer() && !kept.namesPatients())
             || manifests.areFrom(likeliest)
-            || samples.get(likeliest).stream().allMatch(sample -> isOfExport(sample, survey));
+            || areOfSource(samples.get(likeliest), survey, kept);
     if (!isSure) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
@@ -64,7 +75,15 @@ final class Servers {
   }
 
   /** Two servers may each have a patient of one id, but hardly with a visit of one id too. */
-  private static boolean isOfExport(Sample sample, Survey survey) {
-    return survey.has("Patient", sample.patient) && survey.has("Encounter", sample.encounter);
+  private static boolean areOfSource(Set<Sample> samples, Survey survey, KeptResources kept)
+      throws IOException {
+    for (Sample one : samples) {
+      if (!(survey.has("Patient", one.patient) || kept.has(one.patient, "Patient", one.patient))
+          || !(survey.has("Encounter", one.encounter)
+              || kept.has(one.patient, "Encounter", one.encounter))) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -24,7 +24,17 @@ final class Survey implements AutoCloseable {
       FhirReference subject,
       FhirReference visit,
       boolean needsVisit,
-      boolean needsDate) {}
+      boolean needsDate,
+      Page page) {}
+
+  /**
+   * A Bundle as a page of a search.
+   *
+   * @param of the type of its first resource, or empty for what is no page
+   */
+  private record Page(String of, boolean isLast) {
+    static final Page NONE = new Page("", true);
+  }
 
   private final ScratchIndex resources = new ScratchIndex();
   private final Map<String, Long> counts = new HashMap<>();
@@ -32,6 +42,7 @@ final class Survey implements AutoCloseable {
   private final Servers servers = new Servers();
   private final Set<String> helpers = new HashSet<>();
   private final BitSet filesWithRepeats = new BitSet();
+  private final Map<String, Boolean> hasLastPage = new HashMap<>();
   private boolean hasDeletions;
 
   void read(Export export) throws IOException {
@@ -39,7 +50,7 @@ final class Survey implements AutoCloseable {
     export.read(
         _ -> true,
         (_, field) -> FIELDS.contains(field),
-        Survey::firstPass,
+        (resource, _) -> firstPass(resource),
         (firstPass, place) -> {
           note(firstPass, place.file());
           if (!firstPass.id.isEmpty() && isRepeat(firstPass.type + "/" + firstPass.id)) {
@@ -84,6 +95,11 @@ final class Survey implements AutoCloseable {
     return hasDeletions;
   }
 
+  /** Whether all pages of some search name a next one. */
+  boolean lacksLastPage() {
+    return hasLastPage.containsValue(false);
+  }
+
   @Override
   public void close() {
     resources.close();
@@ -97,6 +113,9 @@ final class Survey implements AutoCloseable {
     }
     if (firstPass.subject.type().equals("Patient") && !firstPass.subject.id().isEmpty()) {
       servers.note(firstPass.subject, firstPass.visit);
+    }
+    if (!firstPass.page.of.isEmpty()) {
+      hasLastPage.merge(firstPass.page.of, firstPass.page.isLast, Boolean::logicalOr);
     }
     if (firstPass.needsVisit) {
       helpers.add("Encounter");
@@ -115,21 +134,21 @@ final class Survey implements AutoCloseable {
   private static FirstPass firstPass(JsonNode resource) {
     String type = Elements.type(resource);
     FhirReference subject = FhirReference.of(Patients.subjectElement(resource));
-    FhirReference visit =
-        FhirReference.of(
-            type.equals("Encounter") ? resource.path("partOf") : References.visitElement(resource));
+    FhirReference visit = References.visitReference(resource);
+    boolean mayBeListed = References.mayBeListed(resource);
+    boolean isResult = type.equals("Observation");
     return new FirstPass(
         type,
         Elements.id(resource),
         resource.has(Bundles.DELETED),
         subject,
         visit,
-        needsVisit(type, visit),
-        type.equals("Observation") && !resource.has("effectiveDateTime"));
-  }
-
-  private static boolean needsVisit(String type, FhirReference visit) {
-    boolean mayBeListed = type.equals("Condition") || type.equals("Procedure");
-    return visit.id().isEmpty() && (mayBeListed || !visit.isAbsent());
+        (mayBeListed && !isResult) || (visit.id().isEmpty() && !visit.isAbsent()),
+        mayBeListed && isResult,
+        type.equals(Bundles.TYPE)
+            ? new Page(
+                Elements.type(resource.path("entry").path(0).path("resource")),
+                !Manifests.hasNextPage(resource))
+            : Page.NONE);
   }
 }

@@ -62,7 +62,7 @@ public final class RowStore implements Closeable {
   private final ByteArrayOutputStream stagedBytes = new ByteArrayOutputStream();
   private final CodedOutputStream staging = CodedOutputStream.newInstance(stagedBytes);
 
-  private Map<String, String> replacedNotes = Map.of();
+  private @Nullable Map<String, String> replacedNotes;
   private volatile boolean isAfresh;
   private volatile boolean sendsAll;
 
@@ -119,8 +119,8 @@ public final class RowStore implements Closeable {
     return notes;
   }
 
-  /** Those of the source whose place this load takes; empty if it has none, or there is none. */
-  public Map<String, String> replacedNotes() {
+  /** Those of the source whose place this load takes, be it its own unloaded one; or null. */
+  public @Nullable Map<String, String> replacedNotes() {
     return replacedNotes;
   }
 

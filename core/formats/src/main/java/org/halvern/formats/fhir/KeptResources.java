@@ -1,0 +1,242 @@
+package org.halvern.formats.fhir;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.halvern.formats.Pipeline;
+import org.halvern.formats.dataset.CarriedDischarges;
+import org.halvern.formats.dataset.Intake;
+import org.halvern.formats.kept.KeptRow;
+import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.kept.StagedRow;
+import org.halvern.formats.source.LoadOrder.Mode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source's resources of earlier loads, as one load changes them and reads them again. With the
+ * export's own, those that it passes on are a whole export of the patients whom the load touches.
+ */
+final class KeptResources implements AutoCloseable {
+  private static final String LOADS = "loads";
+  private static final String SERVER = "server";
+  private static final String HISTORY = "resources of history";
+  private static final String HAD_HISTORY = "read with history";
+
+  private final Intake intake;
+  private final RowStore store;
+  private final Manifests manifests;
+  private final Set<String> types;
+  private final boolean replaces;
+
+  /** As the last load left them, even once the store has started afresh. */
+  private final Map<String, String> notes;
+
+  private final int load;
+  private final Succession succession;
+  private final SignsOfDelta signs;
+  private final Reach reach;
+  private final Overlay overlay;
+
+  /** Null for all. */
+  private @Nullable Set<String> owners = Set.of();
+
+  /**
+   * @param types those that the export has, even if with no resources
+   */
+  KeptResources(Intake intake, Manifests manifests, Set<String> types) {
+    this.intake = intake;
+    this.manifests = manifests;
+    this.types = types;
+    store = intake.kept();
+    replaces = intake.terms().mode() == Mode.REPLACE;
+    notes = Map.copyOf(store.notes());
+    load = (int) numberOf(LOADS) + 1;
+    var times = new ExportTimes(notes);
+    succession = new Succession(times, replaces);
+    signs = new SignsOfDelta(times);
+    CarriedDischarges.follow(intake);
+    reach = new Reach(store);
+    overlay = new Overlay(store, replaces ? types : Set.of(), succession, signs, reach);
+  }
+
+  /** If so, the export's resources can be staged while they are read, as all of them count. */
+  boolean isFirst() {
+    return store.isFirst();
+  }
+
+  /** Whether earlier loads had resources of which some are to stay. */
+  private boolean addsToEarlier() {
+    return !isFirst() && !(replaces && types.containsAll(store.tables()));
+  }
+
+  /** Whether resources that stay name their patients, with or without a server. */
+  boolean namesPatients() {
+    return addsToEarlier() && numberOf(HISTORY) > 0;
+  }
+
+  boolean hasAny(String type) {
+    return store.tables().contains(type);
+  }
+
+  /** Empty if no reference of an earlier load named it. */
+  String ownServer() {
+    return addsToEarlier() ? notes.getOrDefault(SERVER, "") : "";
+  }
+
+  /** Whether an earlier load had this resource of this patient. */
+  boolean has(String patient, String type, String id) throws IOException {
+    return addsToEarlier()
+        && store.before(patient).stream()
+            .anyMatch(row -> row.table().equals(type) && row.key().equals(id));
+  }
+
+  /** Any thread may call it. */
+  Staged ready(Trimmed resource, Copy copy) {
+    return new Staged(resource.owner(), KeptCopy.of(resource, copy, load).row());
+  }
+
+  record Staged(String owner, KeptRow row) {}
+
+  void stage(Staged resource) throws IOException {
+    store.stage(resource.owner, new StagedRow(0, 0, resource.row));
+  }
+
+  /** Whether the load may take the place of a whole copy that only a site has. */
+  boolean replacesUnkept() {
+    return replaces && isFirst() && intake.terms().corrections().isSourceKnown();
+  }
+
+  /** Ends a first load's staging. */
+  void keepAll(String server, boolean hasHistory) throws IOException {
+    var history = new AtomicLong();
+    store.forEachStaged(
+        (owner, staged) -> {
+          List<KeptRow> rows = Lists.transform(staged, StagedRow::row);
+          history.addAndGet(rows.stream().map(KeptCopy::new).filter(Overlay::isHistory).count());
+          store.keep(owner, rows);
+        });
+    note(server, history.get(), hasHistory);
+  }
+
+  /**
+   * Ends a later load's staging, and finds whom it touches.
+   *
+   * @return whether the source now has any resource of a patient's history
+   */
+  boolean layOver(String server) throws IOException {
+    String formerServer = ownServer();
+    boolean addsToEarlier = addsToEarlier();
+    overlay.run();
+    succession.stops().forEach(intake.declared()::stop);
+    signs.found().forEach(intake.declared()::error);
+    long history = numberOf(HISTORY) + overlay.gainedHistory();
+    // Each of these bears on resources that name nothing which the load has.
+    if (!server.equals(formerServer) || notes.containsKey(HAD_HISTORY) != history > 0) {
+      store.sendAll();
+    }
+    if (!formerServer.isEmpty() && !server.equals(formerServer)) {
+      intake
+          .declared()
+          .stop(
+              ("Earlier loads were of the server %s, and this export is of %s. Give it a name of its own with --source NAME;"
+                      + " or give --yes to take the patients that are named under the former for another server's")
+                  .formatted(formerServer, server));
+    }
+    if (!store.sendsAll()) {
+      owners = reach.owners();
+      for (String owner : owners) {
+        if (Names.isPatient(owner)) {
+          intake.list(owner);
+        }
+      }
+    } else if (addsToEarlier || overlay.hasOutdated()) {
+      owners = null;
+    }
+    note(server, history, history > 0);
+    return history > 0;
+  }
+
+  /** Whether the load may read any kept resource. */
+  boolean hasAny() {
+    return owners == null || !owners.isEmpty();
+  }
+
+  boolean isOutdated(String type, String id) {
+    return overlay.isOutdated(type, id);
+  }
+
+  /** Whether what a kept resource lacks may have gone with this load. */
+  boolean mayHaveLost(KeptCopy kept) {
+    return overlay.bearsOn(kept);
+  }
+
+  void requireOneServer(Patients patients) {
+    overlay.subjects().requireOneServer(patients);
+  }
+
+  /**
+   * Passes on those that the export does not have itself.
+   *
+   * @param conversion called on many threads at once
+   * @param sink called on one thread at a time
+   */
+  <T> void read(
+      Predicate<String> isWanted,
+      BiFunction<KeptCopy, JsonNode, T> conversion,
+      Pipeline.Sink<T> sink)
+      throws IOException {
+    RowStore.OwnerSink reading =
+        owner -> {
+          List<T> results = new ArrayList<>();
+          for (KeptCopy kept : KeptCopy.among(store.rowsOf(owner))) {
+            if (kept.load() != load && !kept.isStub() && isWanted.test(kept.type())) {
+              results.add(conversion.apply(kept, kept.resource()));
+            }
+          }
+          synchronized (this) {
+            for (T result : results) {
+              sink.accept(result);
+            }
+          }
+        };
+    if (owners == null) {
+      store.forEachOwner(reading);
+    } else if (!owners.isEmpty()) {
+      store.forEachOwner(owners, reading);
+    }
+  }
+
+  @Override
+  public void close() {
+    overlay.close();
+  }
+
+  private void note(String server, long history, boolean hadHistory) {
+    Map<String, String> next = store.notes();
+    next.put(LOADS, Integer.toString(load));
+    next.put(SERVER, server);
+    next.put(HISTORY, Long.toString(history));
+    next.compute(HAD_HISTORY, (_, _) -> hadHistory ? "yes" : null);
+    ExportTimes times = new ExportTimes(notes).copiedTo(next);
+    Map<String, String> replaced = store.replacedNotes();
+    if (replaced != null) {
+      times.noteInsteadOf(new ExportTimes(replaced), manifests);
+    }
+    if (replaces) {
+      times.noteReplaced(types, manifests);
+    } else {
+      times.noteAdded(types, manifests);
+    }
+  }
+
+  private long numberOf(String note) {
+    return Long.parseLong(notes.getOrDefault(note, "0"));
+  }
+}

@@ -1,0 +1,54 @@
+package org.halvern.formats.fhir;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.halvern.formats.fhir.Export.Place;
+import org.halvern.formats.source.Declared;
+
+/** Stops a load over resources without their drug or patient, which would leave cohorts unseen. */
+final class Lacks {
+  private final Multiset<String> counts = TreeMultiset.create();
+
+  /** The first for each type that is lacked. */
+  private final Map<String, String> stops = new HashMap<>();
+
+  synchronized void note(String type, Export export, Place place) {
+    counts.add(type);
+    stops.computeIfAbsent(
+        type,
+        _ ->
+            export
+                .bad(
+                    place,
+                    "this needs %s that the export lacks, and that no earlier load had; put all %s resources beside the export's files, or give --yes to do without it"
+                        .formatted(one(type), type))
+                .getMessage());
+  }
+
+  synchronized void noteOfKept(String type) {
+    counts.add(type);
+    stops.putIfAbsent(
+        type,
+        "A resource of an earlier load needs %s that this load deletes or changes; put all %s resources beside the export's files, or give --yes to do without it"
+            .formatted(one(type), type));
+  }
+
+  synchronized void declareTo(Declared declared) {
+    for (Multiset.Entry<String> type : counts.entrySet()) {
+      declared.stop(String.valueOf(stops.get(type.getElement())));
+      declared.error(
+          String.format(
+              Locale.ROOT,
+              "The export lacks the %s of %,d of its resources; they are kept, and a later load may bring it.",
+              type.getElement(),
+              type.getCount()));
+    }
+  }
+
+  private static String one(String type) {
+    return (type.startsWith("E") ? "an " : "a ") + type;
+  }
+}

@@ -1,0 +1,243 @@
+package org.halvern.formats.fhir;
+
+import static org.halvern.formats.fhir.Elements.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.halvern.formats.Notation;
+import org.halvern.formats.dataset.TextResults;
+
+/**
+ * A resource without what names or describes a person. It gives the same events as the whole one.
+ * All other coded elements stay, whether or not this release reads them.
+ *
+ * @param isStub whether it gives no event and explains no other resource, so that only its version
+ *     is kept
+ * @param names see {@link Names}
+ */
+@SuppressWarnings("ArrayRecordComponent") // Handed over, and never compared.
+record Trimmed(
+    String type, String id, String owner, List<String> names, boolean isStub, byte[] json) {
+  /** The manifest's time, beside a dead Patient. FHIR has no elements of such names. */
+  static final String EXPORTED = "(exported)";
+
+  private static final String ZONE = "(zone)";
+  private static final String DATE_ORDER = "(dates)";
+  private static final String DECIMAL_MARK = "(decimals)";
+  private static final JsonFactory JSON = new ObjectMapper().getFactory();
+
+  /** Names, places, attachments and prose, wherever they stand. */
+  private static final Set<String> DROPPED =
+      Set.of(
+          "address",
+          "alias",
+          "comment",
+          "conclusion",
+          "contact",
+          "content",
+          "description",
+          "lotNumber",
+          "name",
+          "note",
+          "participant",
+          "patientInstruction",
+          "photo",
+          "position",
+          "presentedForm",
+          "security",
+          "source",
+          "profile",
+          "telecom",
+          "valueAttachment",
+          "valueSampledData");
+
+  /** The elements whose text is read as a result or its range. Elsewhere it is prose. */
+  private static final Set<String> WITH_TEXT =
+      Set.of("valueCodeableConcept", "conclusionCode", "referenceRange");
+
+  /** References that may name a patient. */
+  private static final Set<String> TO_PATIENTS = Set.of("subject", "patient", "focus", "other");
+
+  /** References whose identifier names no person. An event shows it if nothing else has it. */
+  private static final Set<String> TO_THINGS =
+      Set.of(
+          "context",
+          "encounter",
+          "itemReference",
+          "location",
+          "medicationReference",
+          "partOf",
+          "serviceProvider");
+
+  /** Stands for prose in a result: too long to be read as an answer, as the prose was. */
+  private static final String REMARK = "-".repeat(TextResults.MAX_ANSWER_CHARS + 1);
+
+  /**
+   * @param exportTime a missing node if it is not known
+   */
+  static Trimmed of(JsonNode resource, Notation notation, JsonNode exportTime) {
+    String type = Elements.type(resource);
+    boolean isStub =
+        resource.has(Bundles.DELETED)
+            || !(Resources.holdsEvents(type)
+                || References.KEPT.containsKey(type)
+                || !Resources.partsOf(resource).isEmpty());
+    var bytes = new ByteArrayBuilder();
+    try (JsonGenerator out = JSON.createGenerator(bytes)) {
+      out.writeStartObject();
+      if (!isStub) {
+        writeElements(resource, /* isContained= */ false, out);
+        writeNotation(notation, out);
+        if (type.equals("Patient") && Patients.isDead(resource) && exportTime.isTextual()) {
+          out.writeStringField(EXPORTED, text(exportTime));
+        }
+      }
+      out.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var names = new Names(resource);
+    return new Trimmed(
+        type,
+        Elements.id(resource),
+        names.owner(),
+        isStub ? List.of() : names.all(),
+        isStub,
+        bytes.toByteArray());
+  }
+
+  /** The options under which a trimmed resource was loaded. */
+  static Notation notationOf(JsonNode resource) {
+    return new Notation(
+        resource.has(ZONE) ? ZoneId.of(text(resource.path(ZONE))) : ZoneOffset.UTC,
+        resource.has(DATE_ORDER)
+            ? Notation.DateOrder.valueOf(text(resource.path(DATE_ORDER)))
+            : null,
+        resource.has(DECIMAL_MARK)
+            ? Notation.DecimalMark.valueOf(text(resource.path(DECIMAL_MARK)))
+            : null,
+        Notation.DEFAULT.encoding());
+  }
+
+  private static void writeNotation(Notation notation, JsonGenerator out) throws IOException {
+    if (!notation.zone().equals(ZoneOffset.UTC)) {
+      out.writeStringField(ZONE, notation.zone().getId());
+    }
+    if (notation.dateOrder() != null) {
+      out.writeStringField(DATE_ORDER, notation.dateOrder().name());
+    }
+    if (notation.decimalMark() != null) {
+      out.writeStringField(DECIMAL_MARK, notation.decimalMark().name());
+    }
+  }
+
+  private static void writeElements(JsonNode resource, boolean isContained, JsonGenerator out)
+      throws IOException {
+    String type = Elements.type(resource);
+    for (Map.Entry<String, JsonNode> element : resource.properties()) {
+      String name = element.getKey();
+      if (name.equals("identifier")) {
+        // A contained resource of any type but a few stands for the patient with its identifiers.
+        if (isContained || References.isFoundByIdentifier(type)) {
+          writeIdentifiers(element.getValue(), out);
+        }
+      } else if (name.equals("contained")) {
+        out.writeArrayFieldStart(name);
+        for (JsonNode contained : element.getValue()) {
+          out.writeStartObject();
+          writeElements(contained, /* isContained= */ true, out);
+          out.writeEndObject();
+        }
+        out.writeEndArray();
+      } else if (name.equals("resourceType") || Resources.reads(type, name)) {
+        writeElement("", name, element.getValue(), out);
+      }
+    }
+  }
+
+  private static void writeIdentifiers(JsonNode identifiers, JsonGenerator out) throws IOException {
+    out.writeArrayFieldStart("identifier");
+    for (JsonNode identifier : identifiers) {
+      writeDigest(FhirReference.token(identifier), out);
+    }
+    out.writeEndArray();
+  }
+
+  private static void writeDigest(String token, JsonGenerator out) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("system", FhirReference.DIGESTS);
+    out.writeStringField("value", FhirReference.digest(token));
+    out.writeEndObject();
+  }
+
+  private static void writeElement(String parent, String name, JsonNode value, JsonGenerator out)
+      throws IOException {
+    if (isDropped(parent, name, value)) {
+      return;
+    }
+    out.writeFieldName(name);
+    boolean isWords = name.equals("valueString") || name.equals("text");
+    if (isWords && !parent.equals("referenceRange") && text(value).length() >= REMARK.length()) {
+      out.writeString(REMARK);
+    } else if (name.equals("modifierExtension")) {
+      out.writeRawValue(value.isEmpty() ? "[]" : "[{}]");
+    } else {
+      write(name, value, out);
+    }
+  }
+
+  private static boolean isDropped(String parent, String name, JsonNode value) {
+    return switch (name) {
+      case "text" -> !WITH_TEXT.contains(parent);
+      case "display" -> !parent.equals("class");
+      case "extension" -> !parent.equals("_birthDate");
+      case "identifier" -> !TO_THINGS.contains(parent);
+      case "reference" -> !TO_THINGS.contains(parent) && text(value).contains("?");
+      case "valueString" -> parent.equals("extension");
+      default ->
+          DROPPED.contains(name)
+              || name.endsWith("Identifier")
+              || (parent.equals("extension") && !name.equals("url") && !name.endsWith("DateTime"))
+              || (name.endsWith("String") && !Elements.isDate(value));
+    };
+  }
+
+  private static void write(String name, JsonNode value, JsonGenerator out) throws IOException {
+    if (value.isTextual()) {
+      out.writeString(value.textValue());
+    } else if (value.isArray()) {
+      out.writeStartArray();
+      for (JsonNode item : value) {
+        write(name, item, out);
+      }
+      out.writeEndArray();
+    } else if (value.isObject()) {
+      out.writeStartObject();
+      FhirReference patient = TO_PATIENTS.contains(name) ? FhirReference.of(value) : null;
+      if (patient != null && patient.id().isEmpty() && !patient.isAbsent()) {
+        out.writeStringField("type", patient.type());
+        out.writeFieldName("identifier");
+        writeDigest(patient.token(), out);
+      } else {
+        for (Map.Entry<String, JsonNode> element : value.properties()) {
+          writeElement(name, element.getKey(), element.getValue(), out);
+        }
+      }
+      out.writeEndObject();
+    } else if (value.isDouble()) {
+      out.writeNumber(value.doubleValue());
+    } else {
+      out.writeRawValue(value.asText());
+    }
+  }
+}

@@ -40,7 +40,7 @@ public final class WatchedCorrections {
       RowSource source = layer.source();
       Set<Integer> watched =
           source instanceof Segment ? bySegment.get(source, _ -> search(layer)) : search(layer);
-      for (int row : watched) {
+      for (int row : List.copyOf(watched)) {
         if (source.born(row) <= throughStamp && standing.stands(source, row)) {
           Event event = source.event(row, rows.patients);
           if (isOpen.test(event)) {

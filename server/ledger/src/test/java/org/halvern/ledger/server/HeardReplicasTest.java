@@ -26,30 +26,24 @@ class HeardReplicasTest {
   @Test
   @KnownBug("the ledger may elect without the replica that was replaced")
   void aReplicaThatWasReplacedSinceTheLastWriteIsNotAwaited() throws IOException {
-    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 3, 1);
-    HeardReplicas heard =
-        new HeardReplicas(
-            cluster,
-            Maps.toMap(cluster.nodes(), _ -> Testimony.getDefaultInstance()),
-            _ -> List.of("a-1", "a-2", "replaced", "a-3"));
-
-    assertThat(heard.meetEveryQuorum("a"))
+    assertThat(allButAReplacedOne().meetEveryQuorum("a"))
         .as("the ledger may elect without the replica that was replaced")
         .isTrue();
   }
 
   @Test
   void theAdviceNamesTheLedgerNodeAndNoReplicaThatIsUp() throws IOException {
-    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 3, 1);
-    HeardReplicas heard =
-        new HeardReplicas(
-            cluster,
-            Maps.toMap(cluster.nodes(), _ -> Testimony.getDefaultInstance()),
-            _ -> List.of("a-1", "a-2", "replaced", "a-3"));
-
-    assertThat(heard.adviceOn(List.of("a"), List.of("ledger-3")))
+    assertThat(allButAReplacedOne().adviceOn(List.of("a"), List.of("ledger-3")))
         .endsWith("; start ledger-3")
         .doesNotContain("most replicas");
+  }
+
+  private static HeardReplicas allButAReplacedOne() throws IOException {
+    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 3, 1);
+    return new HeardReplicas(
+        cluster,
+        Maps.toMap(cluster.nodes(), _ -> Testimony.getDefaultInstance()),
+        _ -> List.of("a-1", "a-2", "replaced", "a-3"));
   }
 
   private static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {

@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -72,9 +73,13 @@ public final class TextResults {
    * @param mark decides where a number has two readings, as 1,200 has
    */
   public static @Nullable Amount amount(String text, DecimalMark mark) {
-    return text.isEmpty()
-        ? null
-        : Mended.in04(read(text, mark), () -> TextResultsOf03.amount(text));
+    if (text.isEmpty()) {
+      return null;
+    }
+    return Mended.in04(
+            Optional.ofNullable(read(text, mark)),
+            () -> Optional.ofNullable(TextResultsOf03.amount(text)))
+        .orElse(null);
   }
 
   private static @Nullable Amount read(String text, DecimalMark mark) {

@@ -2,7 +2,6 @@ package org.halvern.formats.earlier;
 
 import java.io.IOException;
 import java.util.EnumSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -46,7 +45,7 @@ public final class Mended {
    *
    * @param of03 runs by the rules of those releases, and not at all in a first load
    */
-  public static <T extends @Nullable Object> T in04(T mended, Supplier<T> of03) {
+  public static <T> T in04(T mended, Supplier<T> of03) {
     State state = STATE.get();
     if (state.rules == null) {
       return mended;
@@ -55,7 +54,7 @@ public final class Mended {
     }
     state.rules = Release.R0_3;
     try {
-      if (!Objects.equals(mended, of03.get())) {
+      if (!mended.equals(of03.get())) {
         state.differing.add(Release.R0_3);
       }
     } finally {

@@ -62,3 +62,7 @@ The limit on series existed only to answer within 6 s. A replica finishes its li
 That exposed a fault of scale: searches waited for any site that was renewing its list, and with hundreds of sites one always is. A list or a sum that has merely aged now serves while the next is made.
 
 My wrong guess was that the new build would answer at once on the old cluster. The gateway kept the list that had been cut short, since its site had not changed. A raised heap would have had no effect either. Such a list is now fetched again at each start.
+A search waits for that, and meanwhile names the site as missing.
+
+The four sites list 153,000 to 225,000 codes, 257,000 in all. Searches took 20 to 350 ms, and up to 1.4 s for the first few. Summing their lists as 300 sites, 54 million rows, fitted a heap of 512 MB and took 46 s of a core on an overloaded machine.
+A sum of that size is reused for ten minutes. Fetching from so many real sites has not been run.

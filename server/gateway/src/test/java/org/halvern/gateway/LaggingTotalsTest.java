@@ -146,9 +146,11 @@ class LaggingTotalsTest {
     var version = SiteCalls.encode(data.snapshot().sites().get("b"));
     cluster.totals.put("b", largeList().setVersion(version).setUnlistedPatients(7).build());
     GatewayTest.await(() -> cluster.censuses.getFirst().of("b").isPresent());
-    cluster.totals.put("b", largeList().setVersion(version).build());
+    cluster.totals.remove("b");
     cluster.censuses.getFirst().close();
     try (var next = new CodeCensus(cluster.gateway("gateway-1"), cluster, _ -> {})) {
+      assertThat(next.at(data.snapshot(), Duration.ofSeconds(5)).missingSites()).contains("b");
+      cluster.totals.put("b", largeList().setVersion(version).build());
       GatewayTest.await(() -> next.of("b").orElseThrow().unlisted() == 0);
     }
   }

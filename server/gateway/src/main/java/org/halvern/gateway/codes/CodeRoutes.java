@@ -3,6 +3,7 @@ package org.halvern.gateway.codes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -158,11 +159,13 @@ public final class CodeRoutes {
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count =
           census.at(snapshot, deadline.leftAtMost(PublishedTotals.MOST_WAIT_FOR_SITE));
-      if (!count.codes().partialSites.isEmpty() && !allowsPartial) {
+      // A site that has yet to answer may have a whole list by now, and is named as missing.
+      Set<String> tooLarge = Sets.difference(count.codes().partialSites, count.missingSites());
+      if (!tooLarge.isEmpty() && !allowsPartial) {
         throw new Refusal(
             Refusal.Kind.TOO_LARGE,
             "there are more codes than a search can hold, at %s. To search without their rarest, add partial=true, or --partial to the command"
-                .formatted(String.join(", ", count.codes().partialSites)));
+                .formatted(String.join(", ", tooLarge)));
       }
       VocabularyFile vocabulary = version == 0 ? null : vocabularies.at(version, deadline);
       Disclosure disclosure =

@@ -165,8 +165,8 @@ final class PublishedTotals {
         .sites()
         .forEach(
             (site, version) -> {
-              Held known = held.get(site);
-              if (known == null || !known.reuse.covers(version) || cutShort.contains(site)) {
+              Held known = cutShort.contains(site) ? null : held.get(site);
+              if (known == null || !known.reuse.covers(version)) {
                 Fetch fetch = fetches.computeIfAbsent(site, _ -> start(site, version));
                 if (known == null || !willDoMeanwhile(site, known.reuse, version)) {
                   due.put(site, fetch);

@@ -110,7 +110,8 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
             daysOf(drug.path("effectiveTiming").path("repeat"), drug),
             daysOfSteps(),
             fills * daysSupply(),
-            fills * daysOfQuantity())
+            fills * daysOfQuantity(),
+            Elements.days(drug.path("dispenseRequest").path("initialFill").path("duration")))
         .filter(days -> days > 0)
         .findFirst()
         .orElse(Double.NaN);

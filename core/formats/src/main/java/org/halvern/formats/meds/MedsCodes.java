@@ -45,7 +45,7 @@ final class MedsCodes {
   private static final Set<String> ENDS = Set.of("END", "ENDED", "STOP", "STOPPED");
 
   /** As in INFUSION_START//225158. */
-  private static final Pattern HEAD_WITH_EDGE = Pattern.compile("([A-Z]+)_([A-Z]+)");
+  private static final Pattern HEAD_WITH_EDGE = Pattern.compile("([A-Z_]+)_([A-Z]+)");
 
   /** First parts that stand before a code of the usual form, with the qualifier that it gets. */
   private static final Map<String, String> PREFIXES =
@@ -185,7 +185,7 @@ final class MedsCodes {
   /** Takes out the word that says which end of an interval the code is. */
   private static @Nullable Kind removeEdge(List<String> parts) {
     Matcher head = HEAD_WITH_EDGE.matcher(parts.getFirst());
-    if (parts.size() > 1 && head.matches() && edgeOf(head.group(2)) != null) {
+    if (head.matches() && edgeOf(head.group(2)) != null) {
       parts.set(0, head.group(1));
       return edgeOf(head.group(2));
     } else if (parts.size() > 2 && edgeOf(parts.get(1)) != null) {

@@ -19,6 +19,8 @@ import org.halvern.model.Event;
 public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
   static final int SITES = 60;
 
+  private static final Path NO_EVENTS = Path.of("src/test/resources/datasets/fhir-no-events");
+
   public static Imported from(Path folder) throws IOException {
     return from(folder, Notation.DEFAULT);
   }
@@ -30,8 +32,14 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
             .<EventSink>mapToObj(site -> withoutNeeds(event -> events.put(event, site)))
             .toList();
     DataSet data = DataSet.inFolder(folder, null);
+    // FHIR's own files would count in place of the kept resources.
+    DataSet again = data.format().equals("FHIR") ? DataSet.inFolder(NO_EVENTS, null) : data;
     return new Imported(
-        events, TwoReadings.of(sites, Terms.USUAL, intake -> data.read(notation, intake)));
+        events,
+        TwoReadings.of(
+            sites,
+            Terms.USUAL,
+            intake -> (intake.kept().isFirst() ? data : again).read(notation, intake)));
   }
 
   /** Leaves out what only tells the site about the load. */

@@ -3,8 +3,10 @@ package org.halvern.formats.fhir;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.table.CellText;
 
 /**
@@ -67,9 +69,12 @@ final class Names {
 
   /** Whether the owner is a patient whom events can have. */
   static boolean isPatient(String owner) {
-    return !RowStore.isShared(owner)
-        && !owner.isEmpty()
-        && owner.length() <= EventFields.MAX_TEXT_CHARS;
+    try {
+      EventFields.check(ListedPatient.asEvent(owner));
+      return !RowStore.isShared(owner);
+    } catch (BadField _) {
+      return false;
+    }
   }
 
   static boolean isOffered(String name) {

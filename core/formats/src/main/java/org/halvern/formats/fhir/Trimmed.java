@@ -65,19 +65,20 @@ record Trimmed(
   private static final Set<String> WITH_TEXT =
       Set.of("valueCodeableConcept", "conclusionCode", "referenceRange");
 
-  /** References that may name a patient. */
-  private static final Set<String> TO_PATIENTS = Set.of("subject", "patient", "focus", "other");
-
-  /** References whose identifier names no person. An event shows it if nothing else has it. */
-  private static final Set<String> TO_THINGS =
+  /** References that are followed by the hash of an identifier, if they have no id. */
+  private static final Set<String> FOLLOWED =
       Set.of(
-          "context",
-          "encounter",
-          "itemReference",
+          "subject",
+          "patient",
+          "focus",
+          "other",
           "location",
           "medicationReference",
-          "partOf",
-          "serviceProvider");
+          "itemReference");
+
+  /** Likewise, but an event shows the identifier itself if no resource has it. */
+  private static final Set<String> SHOWN =
+      Set.of("context", "encounter", "partOf", "serviceProvider");
 
   /** Stands for prose in a result: too long to be read as an answer, as the prose was. */
   private static final String REMARK = "-".repeat(TextResults.MAX_ANSWER_CHARS + 1);
@@ -173,6 +174,24 @@ record Trimmed(
     out.writeEndArray();
   }
 
+  private static void writeByIdentifier(
+      FhirReference named, JsonNode reference, boolean isShown, JsonGenerator out)
+      throws IOException {
+    out.writeStringField("type", named.type());
+    if (!isShown) {
+      out.writeFieldName("identifier");
+      writeDigest(named.token(), out);
+    } else if (text(reference.path("reference")).contains("?")) {
+      out.writeStringField("reference", text(reference.path("reference")));
+    } else {
+      out.writeObjectFieldStart("identifier");
+      for (String part : List.of("system", "value")) {
+        out.writeStringField(part, text(reference.path("identifier").path(part)));
+      }
+      out.writeEndObject();
+    }
+  }
+
   private static void writeDigest(String token, JsonGenerator out) throws IOException {
     out.writeStartObject();
     out.writeStringField("system", FhirReference.DIGESTS);
@@ -201,8 +220,8 @@ record Trimmed(
       case "text" -> !WITH_TEXT.contains(parent);
       case "display" -> !parent.equals("class");
       case "extension" -> !parent.equals("_birthDate");
-      case "identifier" -> !TO_THINGS.contains(parent);
-      case "reference" -> !TO_THINGS.contains(parent) && text(value).contains("?");
+      case "identifier" -> true;
+      case "reference" -> text(value).contains("?");
       case "valueString" -> parent.equals("extension");
       default ->
           DROPPED.contains(name)
@@ -223,11 +242,10 @@ record Trimmed(
       out.writeEndArray();
     } else if (value.isObject()) {
       out.writeStartObject();
-      FhirReference patient = TO_PATIENTS.contains(name) ? FhirReference.of(value) : null;
-      if (patient != null && patient.id().isEmpty() && !patient.isAbsent()) {
-        out.writeStringField("type", patient.type());
-        out.writeFieldName("identifier");
-        writeDigest(patient.token(), out);
+      FhirReference named =
+          FOLLOWED.contains(name) || SHOWN.contains(name) ? FhirReference.of(value) : null;
+      if (named != null && named.id().isEmpty() && !named.isAbsent()) {
+        writeByIdentifier(named, value, SHOWN.contains(name), out);
       } else {
         for (Map.Entry<String, JsonNode> element : value.properties()) {
           writeElement(name, element.getKey(), element.getValue(), out);

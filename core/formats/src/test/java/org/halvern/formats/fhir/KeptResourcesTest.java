@@ -97,6 +97,15 @@ class KeptResourcesTest {
   }
 
   @Test
+  void aSubjectThatNoEventCouldHaveIsNotListed() throws IOException {
+    String claim = "{'resourceType':'Claim','id':'%s','patient':{'reference':'Patient/%s'}}";
+    var source = new LoadedSource(folder);
+    source.load(Mode.UNSAID, PATIENT.formatted("p", ""));
+    source.load(Mode.UNSAID, claim.formatted("2", "x".repeat(2000)), PATIENT.formatted("q", ""));
+    assertThat(source.listed()).containsExactly("q");
+  }
+
+  @Test
   void aSexWithNoBirthFollowsTheFirstEventOfAnyLoad() throws IOException {
     var source = new LoadedSource(folder);
     source.load(Mode.UNSAID, PATIENT.formatted("p", ""));
@@ -160,7 +169,7 @@ class KeptResourcesTest {
                     .formatted(identifier)
                 + ",'contained':[{'resourceType':'RelatedPerson','id':'r','birthDate':'SECRET','identifier':[%s]}]"
                     .formatted(identifier)),
-        "{'resourceType':'Condition','id':'2','subject':{'identifier':%s,'display':'SECRET'},'onsetString':'SECRET','stage':[{'summary':{'coding':[{'code':'UNREAD'}]}}]}"
+        "{'resourceType':'Condition','id':'2','subject':{'identifier':%s,'display':'SECRET'},'encounter':{'reference':'Encounter/v','identifier':%1$s},'onsetString':'SECRET','stage':[{'summary':{'coding':[{'code':'UNREAD'}]}}]}"
             .formatted(identifier),
         "{'resourceType':'Bundle','entry':[{'resource':{'resourceType':'Claim','id':'3','total':'SECRET'}}]}");
     assertThat(source.keptText()).contains("2024-03-01", "UNREAD").doesNotContain("SECRET");

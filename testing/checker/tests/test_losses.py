@@ -151,10 +151,11 @@ def a_site_that_has_met_the_restarted_ledger_has_no_upper_bound(story: Story, pl
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
-def a_site_with_no_correction_is_missing_with_an_unconfirmed_one(story: Story, planted: bool) -> None:
+def a_site_with_no_open_correction_is_missing_with_an_unconfirmed_one(story: Story, planted: bool) -> None:
     story.census(0, 0)
-    if not planted:
-        story.reply(story.note("a", A1, correction="c"), 202)
+    story.reply(story.note("a", A1, correction="c"), 202)
+    if planted:
+        story.withdraw("c", 200)
     story.fault("down", GROUPS["ledger"], 1)
     story.fault("down", GROUPS["b"], 30)
     story.now += 15

@@ -13,6 +13,7 @@ from ..history import (
     Answer,
     Finding,
     History,
+    Withdrawal,
 )
 from .eras import is_leaving, lost_versions, may_lack_a_site, surely_lost_versions
 from .outages import SETTLE_SECONDS, Outages, excused_until
@@ -51,6 +52,9 @@ class AvailabilityJudge:
         self._sites = history.header.sites
         self._lost, self._loss = lost_versions(history), history.act("accept-loss")
         self._surely_lost = surely_lost_versions(history)
+        outcomes = [(fate.acknowledged, fate.write.correction) for fate in seen.fates.values() if fate.write.correction]
+        outcomes += [(each.end, each.correction) for each in history.all(Withdrawal) if each.status == 200]
+        self._decided: dict[str | None, float] = {name: time for time, name in sorted(outcomes, reverse=True)}
         self._begin = history.time_of("load-start") or 0
         self._end = history.time_of("load-end") or 0
         self._all_answers = [answer for answer in history.all(Answer) if answer.start >= self._begin]
@@ -185,8 +189,12 @@ class AvailabilityJudge:
         return after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ())
 
     def _may_wait(self, site: str, answer: Answer) -> bool:
-        """True if the site has had a correction with another, which may have completed it unknown to the ledger."""
-        parts = (fate.write for fate in self._seen.by_site[site] if fate.write.sent < answer.end)
+        """True if the site has an open correction with another, which may have completed it unknown to the ledger."""
+        parts = (
+            fate.write
+            for fate in self._seen.by_site[site]
+            if fate.write.sent < answer.end and answer.start < self._decided.get(fate.write.correction, inf)
+        )
         return "undeterminedCount" not in answer.body and any(
             other in answer.body["missingSites"] and self._outages.may_be_unconfirmed(other, answer.start, answer.end)
             for other in {other for part in parts for other in part.correction_sites} - {site}

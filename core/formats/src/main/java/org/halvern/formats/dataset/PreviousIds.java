@@ -49,7 +49,7 @@ final class PreviousIds {
   static List<Outcome> settle(Rows rows, History history) throws IOException {
     List<Entry> entries = rows.copy();
     if (!history.terms().mayMeetEarlierReadings()) {
-      return history.settle(RowOrder.of(entries));
+      return history.settle(KeylessStays.inOrder(entries));
     }
     var ids = new PreviousIds(rows, history);
     List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
@@ -87,7 +87,7 @@ final class PreviousIds {
   }
 
   private static boolean differIn03(List<Entry> entries) {
-    return RowOrder.mayMatter(entries)
+    return KeylessStays.mayMatter(entries)
         || entries.stream()
             .anyMatch(
                 row ->
@@ -108,7 +108,7 @@ final class PreviousIds {
 
   private List<Outcome> settleAlone(Release release, List<Entry> entries) {
     if (release == Release.CURRENT) {
-      return history.settle(RowOrder.of(entries));
+      return history.settle(KeylessStays.inOrder(entries));
     }
     // In release 0.2, two spellings of one pseudonym were two patients.
     Map<String, List<Entry>> patients = new LinkedHashMap<>();

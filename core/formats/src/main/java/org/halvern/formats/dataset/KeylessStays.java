@@ -9,21 +9,21 @@ import java.util.List;
  * Orders the rows of stays that have no key, so that a tie between them is settled alike whichever
  * file or load brought each. Until release 0.3, the order in which they were read settled it.
  */
-final class RowOrder {
+final class KeylessStays {
   private static final Comparator<Entry> DISCHARGES_FIRST =
       Comparator.<Entry, Boolean>comparing(row -> row.facts.getFirst().edge != StayRows.Edge.END)
           .thenComparing(row -> row.visit)
-          .thenComparing(RowOrder::content);
+          .thenComparing(KeylessStays::content);
 
-  private RowOrder() {}
+  private KeylessStays() {}
 
   /** Of one patient's rows. */
-  static List<Entry> of(List<Entry> rows) {
+  static List<Entry> inOrder(List<Entry> rows) {
     if (!mayMatter(rows)) {
       return rows;
     }
     List<Entry> ordered = new ArrayList<>(rows.size());
-    rows.stream().filter(RowOrder::isLoose).sorted(DISCHARGES_FIRST).forEach(ordered::add);
+    rows.stream().filter(KeylessStays::isLoose).sorted(DISCHARGES_FIRST).forEach(ordered::add);
     rows.stream().filter(row -> !isLoose(row)).forEach(ordered::add);
     return ordered;
   }

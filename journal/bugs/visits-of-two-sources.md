@@ -10,4 +10,7 @@
 - **What review found.** A delta of one late result was judged alone, and parted from its visit. Up to 1,000 stored patients now count too, and `--replace` joins such visits again.
 - **What a tester saw.** A third data set's row joined the visit with the plain id, though it lay on the days of the one that was parted from that. It now joins the one on its days (`CorrectedRowsTest.aThirdDataSetJoinsThePartedVisitOfItsDays`).
 - **What a lead showed.** Two data sets that loaded at once did not see each other's visits. The log now refuses a load with new visits if another's first load has brought some since it was compared, and the command sends it again (`RacingLoadsTest.twoDataSetsThatLoadAtOnceKeepTheirVisitsApart`). So of several such loads at one site, each may be compared once for every one that ends before it.
-- **What failed, and is still open.** At first every delta with a visit counted too. A tester showed that a load of 900,000 visits then never ended beside a feed of one-patient deltas. So a delta that is saved during another source's load is still not seen (`aDeltaThatEndsDuringAnotherLoadKeepsItsVisitApartToo`, marked). Retrying only for a shared patient and id would take the long load's visits in the log.
+- **What failed.** At first every delta with a visit counted too. A tester showed that a load of 900,000 visits then never ended beside a feed of one-patient deltas. So 0.3.0 did not see a delta that was saved during another source's load.
+- **A wrong guess.** Retrying only for a shared patient and id seemed to need the long load's visits in the log. They are there already, in its staged files, and stored rows know when they were born.
+- **The fix for deltas.** Adoption reads the other sources' rows that were born since the comparison, and looks for their patients and visit ids in the staged files (`LateVisits`). It retries only if the outcome would differ: one id on other days, or two forms of one id on the same days. So two systems that share their ids on purpose do not hold each other up. Over 65,536 late visits, or a comparison older than the oldest snapshot, also retry. `aDeltaThatEndsDuringAnotherLoadKeepsItsVisitApartToo` and `butItsOtherVisitsDoNotHoldThatLoadUp` test it.
+- **With kept rows** a delta replaces its patients, so at first no stored row counted toward the majority, and the lone late result was parted again. The rows of unlisted patients now count.

@@ -146,6 +146,10 @@ class OpenApiTest {
     call(200, "site", "GET", "/v1/audit?limit=1", null);
   }
 
+  private String generationOfLab() throws Exception {
+    return "generation=" + call(200, "site", "GET", "/v1/sources/lab?kept", null).get("generation");
+  }
+
   private void useASite() throws Exception {
     var event = Map.of("patient", "1", "code", "x", "time", "2024-01-01", "value", 2, "unit", "u");
     call(200, "site", "POST", "/v1/events", Map.of("events", List.of(event)));
@@ -162,17 +166,24 @@ class OpenApiTest {
     stream.writeTo(load);
     call(200, "site", "POST", "/v1/sources/lab/loads?generation=0", load.toByteArray());
     for (String method : List.of("POST", "DELETE")) {
-      JsonNode held = call(202, "site", "POST", "/v1/sources/lab/loads?hold", load.toByteArray());
+      String generation = generationOfLab();
+      JsonNode held =
+          call(202, "site", "POST", "/v1/sources/lab/loads?hold&" + generation, load.toByteArray());
       String id = held.get("held").asText();
       call(200, "site", "PUT", "/v1/sources/lab/loads/" + id + "?step=1&seal", null);
       call(200, "site", "POST", "/v1/sources/lab/doubts/" + id, Map.of("left", List.of()));
-      call(200, "site", method, "/v1/sources/lab/loads/" + id, null);
+      call(
+          200,
+          "site",
+          method,
+          "/v1/sources/lab/loads/" + id + (method.equals("POST") ? "?" + generation : ""),
+          null);
     }
     call(200, "site", "GET", "/v1/sources", null);
-    call(200, "site", "GET", "/v1/sources/lab", null);
+
     call(200, "site", "GET", "/v1/sources/lab/corrections?insteadOf=old", null);
     call(409, "site", "DELETE", "/v1/sources/lab?generation=0", null);
-    call(200, "site", "DELETE", "/v1/sources/lab", null);
+    call(200, "site", "DELETE", "/v1/sources/lab?" + generationOfLab(), null);
     call(200, "site", "GET", "/v1/export", null);
     call(200, "site", "GET", "/v1/backup", null);
   }

@@ -10,8 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HalvernClient;
@@ -24,7 +22,6 @@ import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.kept.RowStore;
-import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
@@ -44,12 +41,6 @@ record DataSetLoad(
     SourceOptions options,
     PrintWriter out,
     PrintWriter err) {
-
-  /**
-   * The sites learn of each other's standing rows, of their dates, of deaths, and what those
-   * follow.
-   */
-  private static final int MOST_CHECKS = 4;
 
   /** Each keeps tables of the words and tags that it has seen. This leaves room for the rest. */
   private static final long HEAP_PER_WRITER = 36 << 20;
@@ -97,9 +88,7 @@ record DataSetLoad(
           share.finish();
         }
         order = orderFor(data, intake);
-        if (kept == null) {
-          order = checked(order, shares);
-        } else {
+        if (kept != null) {
           kept.propose(intake.declared().tables());
         }
       } catch (Refusal refusal) {
@@ -118,10 +107,10 @@ record DataSetLoad(
             }
           };
       var save = new JointSave(shares, out, err);
-      LoadOrder agreed = order;
+
       List<LoadReport> loaded;
       try {
-        loaded = save.save(_ -> agreed, lastCheck);
+        loaded = save.save(order, lastCheck);
       } finally {
         if (kept != null && save.mayHaveCounted()) {
           kept.mayCount();
@@ -189,41 +178,5 @@ record DataSetLoad(
   private LoadOrder orderFor(DataSet data, Intake intake) {
     LoadOrder order = options.orderFor(data, intake.declared());
     return deal ? order.with(PatientIds.NETWORK) : order;
-  }
-
-  /** What each site does depends on the rows that stand at the others. */
-  private LoadOrder checked(LoadOrder order, List<SiteShare> shares) {
-    if (shares.size() == 1) {
-      return order;
-    }
-    Crosscheck known = check(order, shares);
-    Crosscheck before = Crosscheck.NONE;
-    for (int checks = 1; checks < MOST_CHECKS && known.needsAnotherCheck(before); checks++) {
-      before = known;
-      known = check(order.with(known), shares);
-    }
-    return order.with(known);
-  }
-
-  private Crosscheck check(LoadOrder order, List<SiteShare> shares) {
-    Map<SiteShare, Crosscheck> reports = new ConcurrentHashMap<>();
-    new JointSave(shares, out, err)
-        .atEach("Checking sites", shares, share -> reports.put(share, share.check(order)));
-    Crosscheck all =
-        Crosscheck.of(
-            shares.stream().map(share -> Objects.requireNonNull(reports.get(share))).toList());
-    if (all.outlines().values().stream().mapToLong(outline -> outline.length).sum()
-        > Crosscheck.MAX_OUTLINE_BYTES) {
-      String stop =
-          "this load adds to too many days for the sites to order their dates alone together."
-              + " Send it in smaller parts, or in a whole extract with --replace; or give --yes to"
-              + " order them at each site apart";
-      if (!order.confirmed()) {
-        throw new Refusal(Refusal.Kind.BAD_INPUT, stop);
-      }
-      err.println(stop);
-      all.outlines().clear();
-    }
-    return all;
   }
 }

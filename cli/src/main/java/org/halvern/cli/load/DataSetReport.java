@@ -71,8 +71,7 @@ record DataSetReport(Intake intake, PrintWriter out) {
     }
     for (int number = 0; number < sites.size(); number++) {
       LoadReport share = loaded.get(number);
-      long repeats =
-          intake.eventsAt(number) - share.stored() - share.outranked() - share.outdated();
+      long repeats = intake.eventsAt(number) - share.stored() - share.outranked();
       out.printf(
           "Site %s is at version %d: %s, %s%s (source %s).%n",
           sites.get(number),

@@ -21,7 +21,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HeldLoad;
@@ -72,8 +71,7 @@ final class JointSave {
    * @param lastCheck runs once the network knows the load's patients and before any site adopts it,
    *     and again whenever a share has been sent again
    */
-  List<LoadReport> save(Function<SiteShare, LoadOrder> orderAt, Runnable lastCheck)
-      throws IOException {
+  List<LoadReport> save(LoadOrder order, Runnable lastCheck) throws IOException {
     ScheduledExecutorService renewals =
         Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
     var _ =
@@ -86,11 +84,10 @@ final class JointSave {
               Refusal.Kind.UNAVAILABLE,
               "other loads or writes keep changing the source: " + lastObstacle);
         }
-        hold(orderAt);
+        hold(order);
         lastCheck.run();
         // A lone site judges and adopts in one step. Sealing then only ensures that it ends.
-        sealAndAdopt(
-            shares.size() > 1 || attempt > 0, orderAt.apply(shares.getFirst()).confirmed());
+        sealAndAdopt(shares.size() > 1 || attempt > 0, order.confirmed());
       }
       return shares.stream().map(share -> requireNonNull(saved.get(share))).toList();
     } catch (Refusal refusal) {
@@ -101,8 +98,8 @@ final class JointSave {
     }
   }
 
-  private void hold(Function<SiteShare, LoadOrder> orderAt) throws IOException {
-    send(orderAt);
+  private void hold(LoadOrder order) throws IOException {
+    send(order);
     boolean isStopped = held.values().stream().anyMatch(HeldLoad::isStopped);
     Set<LeftRow> left = leftWhenCompared();
     // Only a comparison finds what may be an unknown row, and a stopped site holds nothing to ask.
@@ -112,20 +109,20 @@ final class JointSave {
       told.addAll(left);
       held.values().forEach(HeldLoad::drop);
       held.clear();
-      send(orderAt);
+      send(order);
     }
     if (held.values().stream().anyMatch(HeldLoad::isStopped)) {
       throw stopsWhenCompared().refusal();
     }
   }
 
-  private void send(Function<SiteShare, LoadOrder> orderAt) {
+  private void send(LoadOrder order) {
     List<LeftRow> left = List.copyOf(told);
     atEach(
         "Sending to sites",
         unsaved().stream().filter(share -> !held.containsKey(share)).toList(),
         share -> {
-          HeldLoad load = share.hold(orderAt.apply(share).withLeftElsewhere(left));
+          HeldLoad load = share.hold(order.withLeftElsewhere(left));
           if (load.hasCounted()) {
             saved.put(share, load.report());
           } else {
@@ -270,7 +267,7 @@ final class JointSave {
   }
 
   /** Ends once every call has, and is then refused for every site's reason. */
-  void atEach(String title, Collection<SiteShare> some, Consumer<SiteShare> call) {
+  private void atEach(String title, Collection<SiteShare> some, Consumer<SiteShare> call) {
     List<CompletableFuture<Void>> calls;
     try (var progress = ProgressDisplay.of(err, title, some.size());
         ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {

@@ -16,11 +16,6 @@ final class LoadRemarks {
           "  %s left out: corrected or retracted by id, which outranks the source%n",
           counted(report.outranked(), "event"));
     }
-    if (report.outdated() > 0) {
-      out.printf(
-          "  %s left out: the site has a later version of the resource%n",
-          counted(report.outdated(), "event"));
-    }
     report.comparison().forEach(line -> out.println(HalvernCommand.printable(line)));
   }
 }

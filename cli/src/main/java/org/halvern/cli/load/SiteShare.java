@@ -2,33 +2,22 @@ package org.halvern.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.client.HeldLoad;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventSource;
-import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.CorrectedIds;
-import org.halvern.formats.source.Crosscheck;
-import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
-import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.SourceCorrections;
 import org.halvern.formats.source.StoredIds;
-import org.halvern.formats.source.Withdrawals;
-import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -98,36 +87,12 @@ final class SiteShare implements Closeable {
   }
 
   /**
-   * A sink for each share, for one thread at a time. They tell the other sites that were loaded
-   * before of what bears on their rows.
+   * A sink for each share, for one thread at a time.
    *
    * @param isFirst whether these are the first sinks that are asked for
    */
   static List<EventSink> sinksOf(List<SiteShare> all, boolean isFirst) {
-    Map<SiteShare, EventSink> spools =
-        Maps.toMap(all, share -> isFirst ? share.spool : share.spool.addWriter());
-    return all.stream().map(share -> share.sinkAmong(spools)).toList();
-  }
-
-  private EventSink sinkAmong(Map<SiteShare, EventSink> all) {
-    List<EventSink> others =
-        List.copyOf(
-            Maps.filterKeys(all, other -> !other.equals(this) && other.wasLoaded()).values());
-    EventSink own = requireNonNull(all.get(this));
-    if (kept != null) {
-      return own;
-    }
-    var news = new News();
-    return event -> {
-      if (wasLoaded() || Notice.of(event) == null) {
-        own.write(event);
-      }
-      for (Event told : others.isEmpty() ? List.<Event>of() : news.of(event)) {
-        for (EventSink other : others) {
-          other.write(told);
-        }
-      }
-    };
+    return all.stream().map(share -> isFirst ? share.spool : share.spool.addWriter()).toList();
   }
 
   private boolean wasLoaded() {
@@ -138,45 +103,8 @@ final class SiteShare implements Closeable {
     return wasLoaded() && !before.holdsRows();
   }
 
-  /** An earlier load may have dealt this resource, visit or stay to another site. */
-  private static final class News {
-    /** The patient whose events are passing, and those of their visits that other sites know of. */
-    private String patient = "";
-
-    private final Set<String> visitsTold = new HashSet<>();
-
-    List<Event> of(Event event) {
-      List<Event> told = new ArrayList<>(0);
-      if (LegacyClaim.of(event) != null || Notice.of(event) != null) {
-        return told;
-      }
-      Withdrawals.elsewhere(event).ifPresent(told::add);
-      if (!event.patient().equals(patient)) {
-        patient = event.patient();
-        visitsTold.clear();
-      }
-      boolean isStay = event.code().equals(Codes.STAY);
-      if (isStay || event.code().equals(Codes.ICU_TRANSFER)) {
-        Notice notice = isStay ? Notice.STAY_ELSEWHERE : Notice.TRANSFER_ELSEWHERE;
-        told.add(notice.asEvent(patient, event.time(), event.details().withRowCodes(List.of())));
-      }
-      if (event.code().equals(Codes.BIRTH)) {
-        told.add(Notice.BIRTH_ELSEWHERE.asEvent(patient, event.localDate(), Details.NONE));
-      }
-      String visit = event.details().visit();
-      if (!visit.isEmpty() && visitsTold.add(visit)) {
-        told.add(Notice.VISIT_ELSEWHERE.asEvent(patient, 0, Details.NONE.withVisit(visit)));
-      }
-      return told;
-    }
-  }
-
   void finish() throws IOException {
     spool.finish();
-  }
-
-  Crosscheck check(LoadOrder order) {
-    return source.crosscheck(order, spool::copyTo);
   }
 
   /** Sends the events as they are written. The site holds nothing unless they are finished. */

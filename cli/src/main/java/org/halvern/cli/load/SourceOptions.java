@@ -8,7 +8,6 @@ import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
-import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
@@ -140,10 +139,6 @@ final class SourceOptions {
         patientIds(),
         List.copyOf(declared.tables()),
         declared.successors(),
-        declared.exportedAt(),
-        declared.earlierExports(),
-        declared.wholeAt(),
-        Crosscheck.NONE,
         KeptRows.NONE,
         List.of(),
         stops);

@@ -19,6 +19,7 @@ import org.halvern.client.Correction;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
+import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
@@ -216,14 +217,14 @@ final class CorrectedRowsTest {
     var source = new SiteSource(sites.client(), "a", "omop");
     var order =
         new LoadOrder(
-            LoadOrder.Kind.TABLES,
-            LoadOrder.Mode.ADD,
-            "",
-            false,
-            LoadOrder.PatientIds.UNSAID,
-            List.of("measurement"),
-            Map.of(),
-            0);
+                LoadOrder.Kind.TABLES,
+                LoadOrder.Mode.ADD,
+                "",
+                false,
+                LoadOrder.PatientIds.UNSAID,
+                List.of("measurement"),
+                Map.of())
+            .with(KeptRows.ofAll(0, 1));
     Details tagged = Details.NONE.withTags(ImmutableSortedMap.of("table", "measurement"));
     Event old = EventFields.of("cAAAAAAAAAAAAAA", 1, "p1", POTASSIUM, 0, 7, "", tagged);
     Event mended =
@@ -386,33 +387,6 @@ final class CorrectedRowsTest {
     sites.load(sites.omop("1,p1,7.1")).succeeded();
     sites.load(sites.omop("2,p1,4"), "--add").succeeded();
     assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-01", "p2 2024-03-01");
-  }
-
-  @Test
-  void aRowThatOnlyGainsTagsIsNotShownToOtherSites() throws IOException {
-    var source = new SiteSource(sites.client(), "a", "omop");
-    var order =
-        new LoadOrder(
-            LoadOrder.Kind.TABLES,
-            LoadOrder.Mode.UNSAID,
-            "",
-            false,
-            LoadOrder.PatientIds.UNSAID,
-            List.of("measurement"),
-            Map.of(),
-            0);
-    Details tagged = Details.NONE.withTags(ImmutableSortedMap.of("table", "measurement"));
-    Event old = EventFields.of("cAAAAAAAAAAAAAA", 1, "p1", POTASSIUM, 60, 7, "", tagged);
-    source.load(order, body -> body.write(EventStream.encode(List.of(old))));
-    Event again =
-        old.with(tagged.withTags(ImmutableSortedMap.of("table", "measurement", "has_ids", "yes")));
-    assertThat(
-            source
-                .crosscheck(order, body -> body.write(EventStream.encode(List.of(again))))
-                .outlines()
-                .values())
-        .singleElement()
-        .satisfies(outline -> assertThat(EventStream.decode(outline)).isEmpty());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.halvern.cli.cases;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
@@ -8,10 +9,13 @@ import static org.halvern.formats.source.KeptRows.ofAll;
 import static org.halvern.formats.source.KeptRows.ofPatients;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
@@ -85,15 +89,20 @@ final class ListedPatientsTest {
   void eventsOfRowsThatWereNotKeptAreNeverReplacedByADelta() {
     Event visit = event("visit_occurrence", "p1", 9);
     send(
-        order(Kind.TABLES, Mode.REPLACE, List.of("measurement", "visit_occurrence")),
+        order(Kind.TABLES, Mode.REPLACE, List.of("measurement", "visit_occurrence"))
+            .with(ofAll(0, 0)),
         result("p1", 1),
         visit);
     assertThatThrownBy(() -> add(ofAll(0, 1), result("p1", 2)))
         .hasMessageContaining("one whole extract");
 
+    LoadOrder confirmed =
+        new LoadOrder(
+                Kind.TABLES, Mode.REPLACE, "", true, LoadOrder.PatientIds.NETWORK, TABLES, Map.of())
+            .with(ofAll(0, 1));
     LoadOrder part = order(Kind.TABLES, Mode.REPLACE, TABLES).with(ofAll(0, 1));
     assertThatThrownBy(() -> send(part, result("p1", 1))).hasMessageContaining("visit_occurrence");
-    assertThat(send(part.asConfirmed(), result("p1", 1)).stops()).hasSize(1);
+    assertThat(send(confirmed, result("p1", 1)).stops()).hasSize(1);
     assertThat(source.state().unkeptTables()).containsExactly("visit_occurrence");
     assertThatThrownBy(() -> add(ofPatients(1, 2), listed("p1")))
         .hasMessageContaining("one whole extract");
@@ -137,6 +146,26 @@ final class ListedPatientsTest {
     assertThat(sites.with(Codes.DISCHARGE)).containsExactly("p1 1970-01-10");
   }
 
+  @Test
+  void anOrderOfAnEarlierReleaseIsRefusedByItsVersion() {
+    byte[] order = "{\"kind\":\"TABLES\",\"mode\":\"ADD\",\"exportedAt\":0}".getBytes(UTF_8);
+    BodyWriter body =
+        out ->
+            out.write(
+                Bytes.concat(
+                    Ints.toByteArray(order.length),
+                    order,
+                    EventStream.encode(List.of(result("p1", 1)))));
+
+    assertThatThrownBy(
+            () ->
+                sites
+                    .client()
+                    .uploadToSite(
+                        "a", "/v1/sources/omop/loads?generation=0", LoadOrder.MEDIA_TYPE, body))
+        .hasMessageContainingAll("version 1", "the command of the site's release");
+  }
+
   private void addEncounters(KeptRows kept, Event... events) {
     send(order(Kind.RESOURCES, Mode.UNSAID, List.of("Encounter")).with(kept), events);
   }
@@ -156,7 +185,7 @@ final class ListedPatientsTest {
   }
 
   private static LoadOrder order(Kind kind, Mode mode, List<String> tables) {
-    return new LoadOrder(kind, mode, "", false, LoadOrder.PatientIds.NETWORK, tables, Map.of(), 0);
+    return new LoadOrder(kind, mode, "", false, LoadOrder.PatientIds.NETWORK, tables, Map.of());
   }
 
   private static Event listed(String patient) {

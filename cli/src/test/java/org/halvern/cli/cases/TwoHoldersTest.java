@@ -86,8 +86,7 @@ final class TwoHoldersTest {
             true,
             LoadOrder.PatientIds.UNSAID,
             List.of(),
-            Map.of(),
-            0);
+            Map.of());
     // The check runs once the site has compared the load with its events.
     new SiteSource(sites.client(), "a", "monthly")
         .load(
@@ -145,8 +144,7 @@ final class TwoHoldersTest {
             false,
             LoadOrder.PatientIds.UNSAID,
             List.of(),
-            Map.of(),
-            0);
+            Map.of());
     List<Event> extract =
         IntStream.of(1, 2)
             .mapToObj(n -> EventFields.of("e" + n, 2, "p" + n, "Y", 60, Double.NaN, ""))

@@ -22,6 +22,7 @@ import org.halvern.client.Correction;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.RowIds;
@@ -197,14 +198,14 @@ final class UpgradeReloadTest {
     Details tagged = Details.NONE.withTags(ImmutableSortedMap.of("table", "Observation"));
     var order =
         new LoadOrder(
-            LoadOrder.Kind.RESOURCES,
-            LoadOrder.Mode.UNSAID,
-            "legacy",
-            true,
-            LoadOrder.PatientIds.UNSAID,
-            List.of("Observation"),
-            Map.of(),
-            0);
+                LoadOrder.Kind.RESOURCES,
+                LoadOrder.Mode.UNSAID,
+                "legacy",
+                true,
+                LoadOrder.PatientIds.UNSAID,
+                List.of("Observation"),
+                Map.of())
+            .with(KeptRows.ofAll(0, 1));
     // The check runs once the site has compared the load with its events.
     new SiteSource(sites.client(), "a", "fhir")
         .load(

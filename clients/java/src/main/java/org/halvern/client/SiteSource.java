@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Function;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventStream;
-import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
@@ -24,8 +23,6 @@ import org.halvern.model.Refusal;
 public record SiteSource(HalvernClient client, String site, String name) {
   /** An attempt fails only if another load succeeded, so this many loads may run at once. */
   public static final int MAX_ATTEMPTS = 32;
-
-  private static final String CROSSCHECK = "crosscheck";
 
   /**
    * How a source stands.
@@ -57,7 +54,8 @@ public record SiteSource(HalvernClient client, String site, String name) {
   }
 
   public State state() {
-    return ClientJson.MAPPER.convertValue(client.callSite(site, "GET", path(), null), State.class);
+    return ClientJson.MAPPER.convertValue(
+        client.callSite(site, "GET", path() + "?kept", null), State.class);
   }
 
   /**
@@ -127,21 +125,6 @@ public record SiteSource(HalvernClient client, String site, String name) {
 
   private HeldLoad hold(LoadOrder order, BodyWriter events, String change) {
     return new HeldLoad(this, change, (ObjectNode) upload(order, events, change + "&hold"));
-  }
-
-  /** Is refused as {@link #load} would be, and saves nothing. */
-  public LoadReport check(LoadOrder order, BodyWriter events) {
-    return reportOf(checked(order, events).without(CROSSCHECK));
-  }
-
-  /** Likewise, for a share of a dealt load, whose stops are reported and not refused. */
-  public Crosscheck crosscheck(LoadOrder order, BodyWriter events) {
-    return ClientJson.MAPPER.convertValue(
-        checked(order.asConfirmed(), events).get(CROSSCHECK), Crosscheck.class);
-  }
-
-  private ObjectNode checked(LoadOrder order, BodyWriter events) {
-    return (ObjectNode) once(newChangeId(), change -> upload(order, events, change + "&check"));
   }
 
   public Unloaded unload() {

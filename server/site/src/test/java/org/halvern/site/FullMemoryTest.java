@@ -15,11 +15,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
-import org.halvern.formats.source.MergeLink;
-import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.MemoryLimit;
@@ -111,8 +109,7 @@ class FullMemoryTest {
   }
 
   @Test
-  void aDataSetWhoseVisitsOrDeathsWouldNotFitInTheHeapIsRefused(@TempDir Path root)
-      throws Exception {
+  void aDataSetWhoseVisitsWouldNotFitInTheHeapIsRefused(@TempDir Path root) throws Exception {
     var small = new MemoryLimit(1L << 40, 6 << 20, () -> Long.MAX_VALUE);
     try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(small))) {
       NodeClient a = cluster.at("a-1");
@@ -121,41 +118,8 @@ class FullMemoryTest {
 
       assertThat(loadRows(a, "two", visits, "VISIT", 50_000).expect(413).error())
           .contains("larger heap");
-      assertThat(loadRows(a, "two", "death", Codes.DEATH, 30_000).expect(413).error())
-          .contains("larger heap");
       loadRows(a, "two", visits, "VISIT", 10_000).expect(200);
     }
-  }
-
-  @Test
-  void soIsOneWhoseStoredMergesWouldNot(@TempDir Path root) throws Exception {
-    var small = new MemoryLimit(1L << 40, 6 << 20, () -> Long.MAX_VALUE);
-    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(small))) {
-      NodeClient a = cluster.at("a-1");
-      loadLinks(a, 10_000).expect(200);
-      loadLinks(a, 50_000).expect(200);
-      assertThat(loadLinks(a, 1).expect(413).error()).contains("larger heap");
-    }
-  }
-
-  private static NodeClient.Reply loadLinks(NodeClient site, int count) throws IOException {
-    var order =
-        new LoadOrder(
-            LoadOrder.Kind.RESOURCES,
-            LoadOrder.Mode.UNSAID,
-            "",
-            /* confirmed= */ true,
-            LoadOrder.PatientIds.NETWORK,
-            List.of("Patient"),
-            Map.of(),
-            0);
-    return site.loadInto(
-        "fhir",
-        order,
-        IntStream.range(0, count)
-            .mapToObj(n -> new MergeLink("new" + n, "old" + n, true, ""))
-            .map(link -> link.asMemo(ResourceVersion.UNKNOWN))
-            .toList());
   }
 
   /** Of 1,000 patients, each row with a date alone and a visit of its own. */
@@ -179,14 +143,14 @@ class FullMemoryTest {
             .toList();
     var order =
         new LoadOrder(
-            LoadOrder.Kind.TABLES,
-            LoadOrder.Mode.ADD,
-            "",
-            /* confirmed= */ true,
-            LoadOrder.PatientIds.NETWORK,
-            List.of(table),
-            Map.of(),
-            0);
+                LoadOrder.Kind.TABLES,
+                LoadOrder.Mode.ADD,
+                "",
+                /* confirmed= */ true,
+                LoadOrder.PatientIds.NETWORK,
+                List.of(table),
+                Map.of())
+            .with(KeptRows.ofAll(0, 1));
     return site.loadInto(source, order, events);
   }
 

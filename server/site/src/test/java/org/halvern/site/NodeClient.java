@@ -89,7 +89,7 @@ record NodeClient(HttpClient http, URI url, String token) {
   Reply loadLiterally(List<Event> events) {
     return send(
         "POST",
-        "/v1/loads?source=file",
+        "/v1/loads?source=file&generation=" + generationOf("file"),
         EventStream.encode(events),
         "Content-Type",
         EventStream.MEDIA_TYPE);
@@ -105,10 +105,14 @@ record NodeClient(HttpClient http, URI url, String token) {
     body.write(EventStream.encode(events));
     return send(
         "POST",
-        "/v1/sources/" + source + "/loads",
+        "/v1/sources/" + source + "/loads?generation=" + generationOf(source),
         body.toByteArray(),
         "Content-Type",
         LoadOrder.MEDIA_TYPE);
+  }
+
+  long generationOf(String source) {
+    return send("GET", "/v1/sources/" + source, "").expect(200).json().path("generation").asLong();
   }
 
   Reply load(byte[] stream) {

@@ -143,7 +143,8 @@ class WritePathTest {
     a.loadInto("waits", old).expect(200);
     // Only a waiting retraction lets its event be unloaded.
     a.part("waits", BOTH, Event.retraction(old.id(), 3)).expect(202);
-    a.send("DELETE", "/v1/sources/waits", "").expect(200);
+    a.send("DELETE", "/v1/sources/waits", "").expect(400);
+    a.send("DELETE", "/v1/sources/waits?generation=" + a.generationOf("waits"), "").expect(200);
 
     a.write(event(old.id(), 2, "q")).expect(200);
     assertThat(live(a, "waits")).containsExactly(event(old.id(), 2, "q"));

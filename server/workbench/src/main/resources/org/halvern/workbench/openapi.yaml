@@ -297,7 +297,7 @@ paths:
       security: [{token: ["write:SITE"]}]
       parameters:
         - {name: source, in: query, schema: {type: string}, description: "The source that the events name. They are saved only if it is still at `generation` (else 409)."}
-        - {name: generation, in: query, schema: {type: integer}}
+        - {name: generation, in: query, schema: {type: integer}, description: "Required with `source`."}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
       requestBody: {required: true, content: {application/x-halvern-events: {}}}
       responses:
@@ -347,7 +347,9 @@ paths:
       summary: A source's generation, which each load or unload of it changes, and its choice of patient ids.
       tags: [site]
       security: [{token: ["write:SITE"]}]
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: kept, in: query, schema: {type: string}, description: "Adds the last three fields, which `halvern load` needs."}
       responses:
         "200":
           description: The generation is 0 if no load has named the source.
@@ -355,7 +357,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [generation, ids, siteHasCorrections, holdsRows, change, unkeptTables]
+                required: [generation, ids, siteHasCorrections]
                 properties:
                   generation: {type: integer}
                   ids: {enum: [UNSAID, NETWORK, LOCAL]}
@@ -366,12 +368,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: unloadSource
-      summary: Retract a source, as `halvern unload` does. With `generation`, only if the source is still at it (else 409).
+      summary: Retract a source, as `halvern unload` does. It counts only if the source is still at `generation` (else 409).
       tags: [site]
       security: [{token: ["write:SITE"]}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: generation, in: query, schema: {type: integer}}
+        - {name: generation, in: query, required: true, schema: {type: integer}}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
       responses:
         "200":
@@ -406,14 +408,13 @@ paths:
   /v1/sources/{name}/loads:
     post:
       operationId: loadSource
-      summary: Add to a source or replace it, as `halvern load` sends it. With `check` nothing is saved. With `hold` the network learns its patients, and its events wait up to five minutes to be adopted.
+      summary: Add to a source or replace it, as `halvern load` sends it.  With `hold` the network learns its patients, and its events wait up to five minutes to be adopted.
       tags: [site]
       security: [{token: ["write:SITE"]}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: generation, in: query, schema: {type: integer}}
+        - {name: generation, in: query, required: true, schema: {type: integer}}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
-        - {name: check, in: query, schema: {type: string}}
         - {name: hold, in: query, schema: {type: string}}
       requestBody: {required: true, content: {application/x-halvern-load: {}}}
       responses:
@@ -423,17 +424,15 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, events, stored, removed, outranked, outdated, comparison, stops]
+                required: [version, events, stored, removed, outranked, comparison, stops]
                 properties:
                   version: {type: integer}
                   events: {type: integer}
                   stored: {type: integer}
                   removed: {type: integer}
                   outranked: {type: integer}
-                  outdated: {type: integer}
                   comparison: {type: array, items: {type: string}}
                   stops: {type: array, items: {type: string}, description: "What `--yes` has overridden."}
-                  crosscheck: {type: object, additionalProperties: true, description: "With `check`: what `halvern load --deal` passes on to the other sites."}
         "202":
           description: With `hold`. The other fields of the 200 say what adopting it would do. `held` is empty if it has stops and was not confirmed.
           content: {application/json: {schema: {type: object, required: [held], properties: {held: {type: string}}, additionalProperties: true}}}
@@ -447,7 +446,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: held, in: path, required: true, schema: {type: string}}
-        - {name: generation, in: query, schema: {type: integer}}
+        - {name: generation, in: query, required: true, schema: {type: integer}}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
       responses:
         "200":

@@ -80,11 +80,6 @@ public final class DatesAlone {
     return end == null || end.isOpen() || end.dateAlone() ? event.time() : end.time();
   }
 
-  /** The date before which a death with no date is not put, or the least long. */
-  public static long recordedDateOf(Event death) {
-    return dateIn(death, Tags.RECORDED);
-  }
-
   private static long dateIn(Event event, String tag) {
     String text = event.details().tags().getOrDefault(tag, Tags.NONE);
     return text.equals(Tags.NONE)

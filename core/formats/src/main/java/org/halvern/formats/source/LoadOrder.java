@@ -21,10 +21,6 @@ import org.halvern.model.Refusal;
  * @param confirmed whether the user gave {@code --yes}
  * @param tables those that a data set has
  * @param successors for each patient whose record was merged into another, that other
- * @param exportedAt the time of a FHIR export's manifest, as a {@link ResourceVersion} has it
- * @param earlierExports likewise those of the other manifests in its folder
- * @param wholeAt likewise that of one which is of all resources of its types
- * @param crosscheck what the sites of a dealt load have reported so far
  * @param leftElsewhere those that the sites of a dealt load have reported
  * @param stops the command's own doubts, which the site shows with its own
  */
@@ -36,10 +32,6 @@ public record LoadOrder(
     PatientIds ids,
     List<String> tables,
     Map<String, String> successors,
-    long exportedAt,
-    List<Long> earlierExports,
-    long wholeAt,
-    Crosscheck crosscheck,
     KeptRows kept,
     List<LeftRow> leftElsewhere,
     List<String> stops) {
@@ -47,8 +39,12 @@ public record LoadOrder(
 
   /** Event files that only add. */
   public static final LoadOrder PLAIN =
-      new LoadOrder(Kind.EVENTS, Mode.ADD, "", false, PatientIds.UNSAID, List.of(), Map.of(), 0);
+      new LoadOrder(Kind.EVENTS, Mode.ADD, "", false, PatientIds.UNSAID, List.of(), Map.of());
 
+  /** The orders of releases 0.2 and 0.3 name none, and count as version 1. */
+  private static final int VERSION = 2;
+
+  private static final String VERSION_FIELD = "version";
   private static final int MAX_BYTES = 32 << 20;
   private static final ObjectMapper JSON =
       new ObjectMapper()
@@ -82,12 +78,12 @@ public record LoadOrder(
   public LoadOrder {
     tables = List.copyOf(tables);
     successors = Map.copyOf(successors);
-    earlierExports = List.copyOf(earlierExports);
+
     leftElsewhere = List.copyOf(leftElsewhere);
     stops = List.copyOf(stops);
   }
 
-  /** For a load that no other site has checked. */
+  /** For a load with no kept rows, and no stops. */
   public LoadOrder(
       Kind kind,
       Mode mode,
@@ -95,8 +91,7 @@ public record LoadOrder(
       boolean confirmed,
       PatientIds ids,
       List<String> tables,
-      Map<String, String> successors,
-      long exportedAt) {
+      Map<String, String> successors) {
     this(
         kind,
         mode,
@@ -105,56 +100,31 @@ public record LoadOrder(
         ids,
         tables,
         successors,
-        exportedAt,
-        List.of(),
-        ResourceVersion.NO_TIME,
-        Crosscheck.NONE,
         KeptRows.NONE,
         List.of(),
         List.of());
   }
 
   public LoadOrder with(PatientIds newIds) {
-    return with(confirmed, newIds, crosscheck, kept, leftElsewhere);
-  }
-
-  public LoadOrder with(Crosscheck known) {
-    return with(confirmed, ids, known, kept, leftElsewhere);
+    return with(newIds, kept, leftElsewhere);
   }
 
   public LoadOrder with(KeptRows rows) {
-    return with(confirmed, ids, crosscheck, rows, leftElsewhere);
+    return with(ids, rows, leftElsewhere);
   }
 
   public LoadOrder withLeftElsewhere(List<LeftRow> left) {
-    return with(confirmed, ids, crosscheck, kept, left);
+    return with(ids, kept, left);
   }
 
-  public LoadOrder asConfirmed() {
-    return with(/* isConfirmed= */ true, ids, crosscheck, kept, leftElsewhere);
-  }
-
-  private LoadOrder with(
-      boolean isConfirmed, PatientIds newIds, Crosscheck known, KeptRows rows, List<LeftRow> left) {
+  private LoadOrder with(PatientIds newIds, KeptRows rows, List<LeftRow> left) {
     return new LoadOrder(
-        kind,
-        mode,
-        insteadOf,
-        isConfirmed,
-        newIds,
-        tables,
-        successors,
-        exportedAt,
-        earlierExports,
-        wholeAt,
-        known,
-        rows,
-        left,
-        stops);
+        kind, mode, insteadOf, confirmed, newIds, tables, successors, rows, left, stops);
   }
 
   public void writeTo(OutputStream out) throws IOException {
-    byte[] json = JSON.writeValueAsBytes(this);
+    byte[] json =
+        JSON.writeValueAsBytes(JSON.<ObjectNode>valueToTree(this).put(VERSION_FIELD, VERSION));
     new DataOutputStream(out).writeInt(json.length);
     out.write(json);
   }
@@ -167,15 +137,15 @@ public record LoadOrder(
         throw new Refusal(
             Refusal.Kind.TOO_LARGE, "a load's order may take " + (MAX_BYTES >> 20) + " MiB");
       }
-      if (JSON.readTree(in.readNBytes(length)) instanceof ObjectNode order) {
-        order.putIfAbsent("exportedAt", order.numberNode(ResourceVersion.NO_TIME));
-        order.putIfAbsent("earlierExports", order.arrayNode());
-        order.putIfAbsent("wholeAt", order.numberNode(ResourceVersion.NO_TIME));
-        order.putIfAbsent("kept", JSON.valueToTree(KeptRows.NONE));
-        order.putIfAbsent("stops", order.arrayNode());
-        order.putIfAbsent("leftElsewhere", order.arrayNode());
-        order.putIfAbsent("crosscheck", JSON.valueToTree(Crosscheck.NONE));
-        return JSON.treeToValue(order, LoadOrder.class);
+      if (JSON.readTree(in.readNBytes(length)) instanceof ObjectNode order && order.has("kind")) {
+        int version = order.path(VERSION_FIELD).asInt(1);
+        if (version != VERSION) {
+          throw new Refusal(
+              Refusal.Kind.BAD_INPUT,
+              "this load's order has version %d, and the site reads version %d. Use the command of the site's release"
+                  .formatted(version, VERSION));
+        }
+        return JSON.treeToValue(order.without(VERSION_FIELD), LoadOrder.class);
       }
     } catch (EOFException | JacksonException _) {
       // The cause may quote a patient.

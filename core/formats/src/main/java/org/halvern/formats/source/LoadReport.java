@@ -6,14 +6,12 @@ import org.halvern.model.Refusal;
 /**
  * What a load did at a site.
  *
- * @param version the site's version that holds it; 0 if it was only checked
+ * @param version the site's version that holds it; 0 while it is held
  * @param events how many it had
  * @param stored how many were new
  * @param removed how many stored ones went
  * @param outranked how many were left out, since their ids had been corrected or retracted
- * @param outdated how many were left out, since the site has a later version of their resource
- * @param comparison lines that set the source {@code legacy} against the load that took its place,
- *     or that say which events stay with another holder
+ * @param comparison lines that say which events stay with another holder
  * @param stops why it is saved only with {@code --yes}
  */
 public record LoadReport(
@@ -22,7 +20,6 @@ public record LoadReport(
     long stored,
     long removed,
     long outranked,
-    long outdated,
     List<String> comparison,
     List<String> stops) {
   /** For a load whose stops were not overridden. */
@@ -32,6 +29,6 @@ public record LoadReport(
 
   /** For events that were only added. */
   public static LoadReport ofAdded(long version, long events, long stored) {
-    return new LoadReport(version, events, stored, 0, 0, 0, List.of(), List.of());
+    return new LoadReport(version, events, stored, 0, 0, List.of(), List.of());
   }
 }

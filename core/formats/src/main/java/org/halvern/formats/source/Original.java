@@ -24,7 +24,6 @@ import org.halvern.model.Event;
  * @param content its date and value
  * @param record see {@link Records}
  * @param hasLeft whether its row has left the extract
- * @param row its {@link RowContent} as text, or empty
  * @param mark see {@link DerivedTags#markOfOldExport}; empty if the row was since read under
  *     another id
  */
@@ -38,10 +37,9 @@ public record Original(
     String content,
     String record,
     boolean hasLeft,
-    String row,
     String mark) {
   private static final String TAG = "original";
-  private static final String ROW_TAG = "row";
+
   private static final String MARK_TAG = "mark";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
@@ -62,9 +60,6 @@ public record Original(
         contentOf(event),
         Records.of(event),
         false,
-        RowContent.of(event, new StoredIds(event.details().source()))
-            .map(RowContent::toText)
-            .orElse(""),
         id.equals(event.id()) ? DerivedTags.markOfOldExport(event) : "");
   }
 
@@ -108,7 +103,6 @@ public record Original(
             words.get(3),
             words.get(4),
             Boolean.parseBoolean(words.get(5)),
-            row.details().tags().getOrDefault(ROW_TAG, ""),
             row.details().tags().getOrDefault(MARK_TAG, "")));
   }
 
@@ -118,11 +112,6 @@ public record Original(
 
   public static String digestOf(String patientOrCode) {
     return digest(patientOrCode);
-  }
-
-  /** Empty unless a key can be tested against its table's row. */
-  public Optional<RowContent> rowContent() {
-    return RowContent.parse(row);
   }
 
   public boolean isOf(String patientName) {
@@ -163,16 +152,16 @@ public record Original(
 
   public Original ofRecord(String newRecord) {
     return new Original(
-        id, source, table, patient, code, aliases, content, newRecord, hasLeft, row, mark);
+        id, source, table, patient, code, aliases, content, newRecord, hasLeft, mark);
   }
 
   public Original asLeft() {
-    return new Original(id, source, table, patient, code, aliases, content, record, true, "", mark);
+    return new Original(id, source, table, patient, code, aliases, content, record, true, mark);
   }
 
   public Original ofPatientOf(Event moved) {
     return new Original(
-        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft, row, mark);
+        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft, mark);
   }
 
   /**
@@ -195,9 +184,6 @@ public record Original(
             content,
             record,
             Boolean.toString(hasLeft)));
-    if (!row.isEmpty()) {
-      tags.put(ROW_TAG, row);
-    }
     if (!mark.isEmpty()) {
       tags.put(MARK_TAG, mark);
     }

@@ -67,7 +67,7 @@ final class LoadRoutes {
     Permission needed = Permission.write(site);
     node.http().post("/v1/loads?source&generation&change", needed, (request, _) -> load(request));
     node.http().get("/v1/sources", needed, (request, _) -> list(request));
-    node.http().get("/v1/sources/{name}", needed, (request, _) -> describe(request));
+    node.http().get("/v1/sources/{name}?kept", needed, (request, _) -> describe(request));
     node.http()
         .get(
             "/v1/sources/{name}/corrections?insteadOf&resources",
@@ -75,7 +75,7 @@ final class LoadRoutes {
             (request, _) -> corrections(request));
     node.http()
         .post(
-            "/v1/sources/{name}/loads?generation&change&check&hold",
+            "/v1/sources/{name}/loads?generation&change&hold",
             needed,
             (request, _) -> loadInto(request));
     node.http()
@@ -134,22 +134,18 @@ final class LoadRoutes {
 
   private void describe(Context request) {
     Source source = loader.source(nameIn(request));
-    Json.send(
-        request,
-        200,
-        ImmutableMap.of(
-            "generation",
-            source.getGeneration(),
-            "ids",
-            LoadRequest.idsOf(source),
-            "siteHasCorrections",
-            loader.hasCorrections(),
-            "holdsRows",
-            Sources.holdsRows(source),
-            "change",
-            source.getKeptChange(),
-            "unkeptTables",
-            source.getUnkeptTablesList()));
+    var state =
+        ImmutableMap.<String, Object>builder()
+            .put("generation", source.getGeneration())
+            .put("ids", LoadRequest.idsOf(source))
+            .put("siteHasCorrections", loader.hasCorrections());
+    if (request.queryParam("kept") != null) {
+      state
+          .put("holdsRows", Sources.holdsRows(source))
+          .put("change", source.getKeptChange())
+          .put("unkeptTables", source.getUnkeptTablesList());
+    }
+    Json.send(request, 200, state.buildOrThrow());
   }
 
   private void corrections(Context request) {
@@ -161,10 +157,7 @@ final class LoadRoutes {
 
   private void loadInto(Context request) throws IOException {
     ChangeRequest change = changeIn(request, SourceNames.checkLoadable(nameIn(request)));
-    Extent extent =
-        request.queryParam("check") != null
-            ? Extent.CHECK
-            : request.queryParam("hold") != null ? Extent.HOLD : Extent.SAVE;
+    Extent extent = request.queryParam("hold") != null ? Extent.HOLD : Extent.SAVE;
     LoadOutcome outcome =
         upload(
             request,
@@ -257,11 +250,16 @@ final class LoadRoutes {
     return SourceNames.check(request.pathParam("name"));
   }
 
+  /** Without its generation, a late copy of a request could undo a later load or unload. */
   private static ChangeRequest changeIn(Context request, String source) {
+    OptionalLong generation = number("generation", request.queryParam("generation"));
+    if (generation.isEmpty() && !source.isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "give the generation that GET /v1/sources/NAME tells, as ?generation=NUMBER");
+    }
     return new ChangeRequest(
-        source,
-        number("generation", request.queryParam("generation")),
-        number("change", request.queryParam("change")).orElse(0));
+        source, generation.orElse(0), number("change", request.queryParam("change")).orElse(0));
   }
 
   private static long heldIn(Context request) {

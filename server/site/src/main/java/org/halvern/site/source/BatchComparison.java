@@ -1,23 +1,17 @@
 package org.halvern.site.source;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.halvern.formats.EventFields;
-import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.HolderRows;
-import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
-import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.BatchOutcome;
@@ -36,9 +30,7 @@ final class BatchComparison {
    * @param kept the source's rows that the load has too
    * @param overtaken the source's rows that go unless they are kept, even with no replace
    * @param retold rows that go, whose events the load stores again
-   * @param inPlace rows whose events the load changes in nothing that orders dates
    * @param mayHaveGaps whether an unloaded correction may have left a gap in a resource's ids
-   * @param contained see {@link ContainedRows}
    * @param legacy null unless the load takes its place
    */
   record Shared(
@@ -50,21 +42,16 @@ final class BatchComparison {
       NewestRows.Marks kept,
       NewestRows.Marks overtaken,
       NewestRows.Marks retold,
-      NewestRows.Marks inPlace,
       TableCheck tables,
       StoredCorrections corrections,
       boolean mayHaveGaps,
-      ContainedRows contained,
       ChangedRows changedRows,
-      DatedDeaths datedDeaths,
-      AwaitedRows.Stored waits,
-      RowKeys rowKeys,
+      MergedCorrections merged,
       @Nullable LegacyRows legacy) {
     static Shared of(
         LoadRequest request,
         NewestRows stored,
         PatientTable patients,
-        RowKeys rowKeys,
         @Nullable LegacyRows legacy) {
       var ids = new StoredIds(request.name());
       var corrections = new StoredCorrections(request, stored);
@@ -77,33 +64,21 @@ final class BatchComparison {
           stored.new Marks(),
           stored.new Marks(),
           stored.new Marks(),
-          stored.new Marks(),
           new TableCheck(),
           corrections,
           request.followsRemoval(),
-          new ContainedRows(stored, request, ids),
           new ChangedRows(request, stored, corrections),
-          new DatedDeaths(request, stored, patients),
-          AwaitedRows.Stored.in(stored, request),
-          rowKeys,
+          new MergedCorrections(request, stored, corrections),
           legacy);
     }
 
     long heapBytes() {
-      return contained.heapBytes()
-          + Held.inTables(waits.keys())
-          + Held.inEntries(request.order().successors().size());
+      return merged.heapBytes() + Held.inEntries(request.order().successors().size());
     }
   }
 
   final Differences findings = new Differences();
   final List<Event> newEvents = new ArrayList<>();
-
-  /** The ids of those that take the place of {@link Shared#inPlace} rows. */
-  final Set<String> inPlace = new HashSet<>();
-
-  /** The events that corrections outrank. */
-  final List<Event> leftOut = new ArrayList<>();
 
   final NewestRows.Finder finder;
   private final Shared shared;
@@ -182,52 +157,15 @@ final class BatchComparison {
       add(request.holdsRows() ? asCorrection(event) : event);
     } else if (!isOwn(found.get())) {
       compareByRevision(event, found.get().event());
-    } else if (found.get().event().equals(event) || onlyMoved(event, found.get().event())) {
+    } else if (found.get().event().equals(event)) {
       keep(found.get());
-    } else if (request.replaces() || request.isDataSet()) {
+    } else if (request.replaces()) {
 
       shared.overtaken.add(found.get());
-      if (DateMoves.lieAlike(event, found.get().event())) {
-        shared.inPlace.add(found.get());
-        inPlace.add(event.id());
-      }
       add(event);
     } else {
       compareByRevision(event, found.get().event());
     }
-  }
-
-  /**
-   * A table's row has a new id once it changes, so one with its old id has only had a date moved.
-   */
-  private boolean onlyMoved(Event event, Event stored) {
-    return request.order().kind() == LoadOrder.Kind.TABLES
-        && !request.replaces()
-        // Release 0.2 placed some dates otherwise.
-        && (request.order().mode() == LoadOrder.Mode.ADD || !request.hasRowsOfOlderRelease())
-        && event.patient().equals(stored.patient())
-        && event.details().tags().equals(stored.details().tags())
-        && isDatedAlike(event, stored);
-  }
-
-  /**
-   * Only a date alone moves. An id shows neither whether midnight was read as one, nor whether a
-   * correction under release 0.1 has changed the end.
-   */
-  private static boolean isDatedAlike(Event event, Event stored) {
-    End end = event.details().end();
-    End storedEnd = stored.details().end();
-    boolean endsAlike =
-        Objects.equals(end, storedEnd)
-            || (end != null
-                && storedEnd != null
-                && end.dateAlone()
-                && storedEnd.dateAlone()
-                && end.localDate() == storedEnd.localDate());
-    return event.details().dateAlone() == stored.details().dateAlone()
-        && (event.details().dateAlone() || event.localDate() == stored.localDate())
-        && event.details().offset() == stored.details().offset()
-        && endsAlike;
   }
 
   private void compareByRevision(Event event, Event stored) {
@@ -287,7 +225,6 @@ final class BatchComparison {
     boolean isCorrection =
         (event.revision() > 1 || event.deleted())
             && !request.name().isEmpty()
-            && !request.isDataSet()
             && !request.replaces();
     return isCorrection
         ? event.with(event.details().withSource(SourceNames.correctionsOf(request.name())))
@@ -306,11 +243,6 @@ final class BatchComparison {
 
   Optional<Row> findOwnId(String id) {
     return shared.isFresh ? Optional.empty() : finder.find(id);
-  }
-
-  /** Whether an earlier load has merged the patient with this stored name into another. */
-  boolean wasMerged(String patient) {
-    return dataSet.memoOfMerge(patient).isPresent();
   }
 
   boolean isOwn(Row row) {
@@ -334,14 +266,6 @@ final class BatchComparison {
 
   private void add(Event event) {
     newEvents.add(event);
-    noteNew(event);
-  }
-
-  /** Counts an event that the source gains. */
-  void noteNew(Event event) {
-    if (request.addsToDataSet() && event.code().equals(Codes.STAY)) {
-      findings.omissions.noteNewStay(shared.patients.numberOf(event.patient()), event);
-    }
     if (!event.deleted() && request.replaces()) {
       findings.newByTable.addTo(Differences.tableOf(event), 1);
     }
@@ -349,7 +273,6 @@ final class BatchComparison {
       findings.newBySystem.addTo(LegacyEvents.systemOf(event.code()), 1);
     }
     shared.changedRows.noteNew(event);
-    findings.waits.noteNew(event, shared);
   }
 
   Event asStored(Event sent, String id) {
@@ -367,7 +290,8 @@ final class BatchComparison {
         details);
   }
 
-  private String patientOf(String id) {
+  /** The stored name of a patient of the load. */
+  String patientOf(String id) {
     if (!id.equals(lastId)) {
       lastId = id;
       lastPatient = request.patient(id);

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
-import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededIds;
@@ -120,10 +119,8 @@ final class ChangedRows {
     if (original != null
         && !original.hasLeft()
         && request.isOwn(original)
-        && (original.table().isEmpty()
-            || request.order().tables().contains(original.table())
-            || hidesDeathOfPerson(original))) {
-      LeftRow row = Suspects.leftRow(request.site(), original, correction, isOfResources());
+        && (original.table().isEmpty() || request.order().tables().contains(original.table()))) {
+
       keysOfDate.put(
           id,
           Stream.concat(
@@ -133,21 +130,9 @@ final class ChangedRows {
                       .map(form -> Original.of(id, form)))
               .flatMap(form -> form.aliases().stream().limit(1).map(code -> form.patient() + code))
               .toList());
-      corrected.put(isOfResources() ? row : inDelta(row, original), original);
+      corrected.put(
+          Suspects.leftRow(request.site(), original, correction, isOfResources()), original);
     }
-  }
-
-  /** In a delta, a new result of another date is just that, unless it has the row's key. */
-  private LeftRow inDelta(LeftRow row, Original original) {
-    boolean needsNoOtherDate =
-        ofAnySource.contains(row.id())
-            ? !request.hasRowsOfOlderRelease()
-            : request.holdsRows() && original.rowContent().isPresent();
-    if (!mayStandBeside(original) || !needsNoOtherDate) {
-      return row;
-    }
-    return new LeftRow(
-        row.site(), row.id(), Objects.requireNonNull(keysOfDate.get(row.id())), false);
   }
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */
@@ -160,26 +145,6 @@ final class ChangedRows {
       // Its code or pseudonym may be spelled otherwise now, so any new row still stops the load.
       old.add(new LeftRow(request.site(), id, row.map(LeftRow::keysOf).orElse(List.of()), true));
     }
-  }
-
-  /** Whether it is a row of a table that the load lacks, without which a death in person counts. */
-  private boolean hidesDeathOfPerson(Original row) {
-    List<String> tables = request.order().tables();
-    return !request.isOfKeptRows()
-        && row.table().equals("death")
-        && !tables.contains("death")
-        && tables.contains("person");
-  }
-
-  private boolean mayStandBeside(Original row) {
-    return !request.replaces()
-        && request.order().mode() == LoadOrder.Mode.ADD
-        && !Notice.TABLES_OF_PATIENTS.contains(row.table());
-  }
-
-  /** The corrected rows that the load does not have as they were. */
-  List<Original> unmet(StoredCorrections corrections) {
-    return corrected.values().stream().filter(row -> !corrections.wasMet(row.id())).toList();
   }
 
   /** Whether it wants to hear of each {@link #noteNewRow new row}. */
@@ -239,10 +204,7 @@ final class ChangedRows {
     old.removeIf(row -> corrections.wasMet(row.id()));
     corrected.forEach(
         (row, original) -> {
-          if (!isOfResources()
-              && !hidesDeathOfPerson(original)
-              && ((ofNewEvents.hasAnyFor(row) && !mayStandBeside(original))
-                  || (request.removesRows() && !ofAnySource.contains(row.id())))) {
+          if (!isOfResources() && (ofNewEvents.hasAnyFor(row) || !ofAnySource.contains(row.id()))) {
             corrections.note(original.asLeft());
           }
         });

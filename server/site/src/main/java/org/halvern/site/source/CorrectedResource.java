@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
@@ -170,20 +171,20 @@ final class CorrectedResource {
    * @param stored the resource's live events; if a death is among them, the user has answered
    */
   void passOverOtherDeath(LoadRequest request, List<Event> stored) {
-    Event death = events.stream().filter(UndatedDeaths::isDeath).findAny().orElse(null);
+    Event death = events.stream().filter(CorrectedResource::isDeath).findAny().orElse(null);
     if (death == null) {
       return;
     }
     boolean isAnswered =
-        stored.stream().anyMatch(UndatedDeaths::isDeath)
-            || (!UndatedDeaths.isOne(death)
+        stored.stream().anyMatch(CorrectedResource::isDeath)
+            || (!isUndated(death)
                 && slots.stream()
                     .anyMatch(slot -> slot.original != null && slot.original.saysTheSameAs(death)));
     for (Slot slot : List.copyOf(slots)) {
       if (slot.original == null
           || !slot.correction.deleted()
           || !slot.original.code().equals(Original.codeOf(death))
-          || (UndatedDeaths.isOne(death) ? !isAnswered : slot.original.saysTheSameAs(death))) {
+          || (isUndated(death) ? !isAnswered : slot.original.saysTheSameAs(death))) {
         continue;
       } else if (!isAnswered) {
         request.stop(
@@ -196,6 +197,15 @@ final class CorrectedResource {
       }
       slots.remove(slot);
     }
+  }
+
+  private static boolean isDeath(Event event) {
+    return event.code().equals(Codes.DEATH);
+  }
+
+  /** A death whose stored date is not the written one had no sound date. */
+  private static boolean isUndated(Event death) {
+    return death.details().tags().containsKey(Tags.WRITTEN_DATE);
   }
 
   private void passOver(Event stored) {

@@ -8,7 +8,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.model.Event;
-import org.halvern.model.Refusal;
 
 /**
  * Release 0.2 gave some times in intensive care two transfers. Stops a reload that removes the one
@@ -63,8 +62,7 @@ final class DoubledTransfers {
 
   void check(LoadRequest request) {
     if (!inDoubt.isEmpty()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
+      request.stop(
           ("at site %s, this load removes a transfer to intensive care that release 0.2.0 may have"
                   + " given twice, and the other was retracted: %s. If it was retracted only as the"
                   + " double, write it again with a higher revision; or else give --yes")

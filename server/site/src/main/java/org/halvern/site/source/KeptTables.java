@@ -18,7 +18,7 @@ final class KeptTables {
   static List<String> check(LoadRequest request, NewestRows stored) {
     KeptRows kept = request.order().kept();
     Source source = request.source();
-    if (kept.scope() == KeptRows.Scope.NONE) {
+    if (!request.isDataSet()) {
       return List.of();
     } else if (source.getKeptChange() != kept.follows()
         && source.getKeptChange() != kept.change()) {

@@ -20,7 +20,6 @@ import org.halvern.formats.NormalText;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.model.Event;
-import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 
@@ -40,7 +39,6 @@ final class LegacyRows implements Closeable {
   private final NewestRows.Marks claimed;
   private final NewestRows.Marks moved;
   private final Spool origins;
-  private boolean hasOrigins;
 
   LegacyRows(NewestRows stored, Path folder) throws IOException {
     this.stored = stored;
@@ -67,7 +65,7 @@ final class LegacyRows implements Closeable {
   }
 
   private synchronized void keepOrigin(Event claim) {
-    hasOrigins = true;
+
     try {
       origins.write(claim);
     } catch (IOException e) {
@@ -77,10 +75,6 @@ final class LegacyRows implements Closeable {
 
   /** Passes on the rows that go, and stops the load with a comparison. */
   void remove(LoadRequest request, Differences findings, Consumer<Row> remove) throws IOException {
-    if (request.isDataSet() && findings.events > 0 && !hasOrigins) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT, "--instead-of legacy needs the command of the site's release");
-    }
     origins.finish();
     claimByOrigin();
     Multiset<String> removed = TreeMultiset.create();

@@ -1,18 +1,20 @@
 package org.halvern.site.source;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.Original;
-import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.SourceNames;
-import org.halvern.formats.source.Withdrawals;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
@@ -51,6 +53,10 @@ public final class LoadRequest {
     this.order = order;
     this.seemsRepeated = seemsRepeated;
     stops = new Stops(order);
+    if (isDataSet() == (order.kept().scope() == KeptRows.Scope.NONE)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "a data set's load names its kept rows, and no other load does");
+    }
     if (!order.insteadOf().isEmpty() && SourceNames.check(order.insteadOf()).equals(name)) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT, "--instead-of names the load's own source; give --replace");
@@ -111,11 +117,10 @@ public final class LoadRequest {
             .setGeneration(source().getGeneration())
             .setIds(ids())
             .setKeepsIds(true)
-            .setDeals(order.crosscheck().dealsAfter())
             .setHoldsRepeats(true)
             .setJudgesRows(true)
-            .setKeptChange(keepsRows() ? source().getKeptChange() : order.kept().change())
-            .addAllUnkeptTables(keepsRows() ? source().getUnkeptTablesList() : List.of())
+            .setKeptChange(replaces() ? order.kept().change() : source().getKeptChange())
+            .addAllUnkeptTables(replaces() ? List.of() : source().getUnkeptTablesList())
             .setHoldsRevised(replaces() && !isDataSet())
             .setBesideLegacy(
                 order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())
@@ -124,14 +129,9 @@ public final class LoadRequest {
             .setListsLegacy(replacesLegacy())
             .addAllFormerNames(lineage().formerNames());
     if (order.kind() == LoadOrder.Kind.RESOURCES) {
-      change.setExports(exports().after());
+      change.setExports(ExportTimes.getDefaultInstance());
     }
     return order.insteadOf().isEmpty() ? change : change.addEmptied(order.insteadOf());
-  }
-
-  /** Whether it leaves the source's data set as it is. */
-  private boolean keepsRows() {
-    return !isDataSet() && !replaces();
   }
 
   Source source() {
@@ -196,29 +196,8 @@ public final class LoadRequest {
     return order.insteadOf().equals(SourceNames.LEGACY);
   }
 
-  ExportHistory exports() {
-    return new ExportHistory(this);
-  }
-
   boolean isDataSet() {
     return order.kind() != LoadOrder.Kind.EVENTS;
-  }
-
-  /** Whether it is a data set whose rows join those of earlier loads, in the same tables. */
-  boolean addsToDataSet() {
-    return isDataSet() && !replaces() && holdsRows();
-  }
-
-  /** Whether it is a data set beside whose rows some of earlier loads may stand. */
-  boolean leavesRowsIn(NewestRows stored) {
-    return isDataSet()
-        && holdsRows()
-        && stored.mayHave(SourceRows.named(name).where(row -> !replaces(Differences.tableOf(row))));
-  }
-
-  /** Whether a merge, or its undoing, may give stored events to another patient. */
-  boolean mayMovePatients() {
-    return order.kind() == LoadOrder.Kind.RESOURCES && holdsRows();
   }
 
   /** Whether it adds new events that no source can hold, or is the site's first data set. */
@@ -243,11 +222,7 @@ public final class LoadRequest {
 
   /** Whether its events take the place of the source's, for all patients or for those listed. */
   boolean replaces() {
-    return order.mode() == Mode.REPLACE || isOfKeptRows();
-  }
-
-  boolean isOfKeptRows() {
-    return order.kept().scope() != KeptRows.Scope.NONE;
+    return order.mode() == Mode.REPLACE || isDataSet();
   }
 
   boolean isOfSomePatients() {
@@ -279,19 +254,14 @@ public final class LoadRequest {
     return successor == null ? null : patient(successor);
   }
 
-  /** The stored name of an event's patient, or of that which a resource without events names. */
-  String patientOf(Event event) {
-    String subject = Withdrawals.subjectOf(event);
-    return subject.isEmpty() ? event.patient() : patient(subject);
-  }
-
   Event asOwn(Event event) {
     return event.with(event.details().withSource(name));
   }
 
   /** A row of the source that is no event, in this one's place. */
-  Event placeholder(Event event, ResourceVersion version) {
-    return asOwn(version.placeholder(event.id(), Differences.tableOf(event)));
+  Event placeholder(Event event) {
+    var tags = ImmutableSortedMap.of(Declared.TABLE_TAG, Differences.tableOf(event));
+    return asOwn(Event.retraction(event.id(), 1).with(Details.NONE.withTags(tags)));
   }
 
   /** Whether the corrected event was this source's, under whichever name. */

@@ -1,6 +1,6 @@
 package org.halvern.site.source;
 
-import static org.halvern.formats.source.RowContent.asWritten;
+import static org.halvern.site.state.VisitDates.asWritten;
 
 import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
@@ -18,7 +18,6 @@ import org.halvern.formats.EventSource;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.ListedPatient;
-import org.halvern.formats.source.Notice;
 import org.halvern.model.Event;
 import org.halvern.site.state.VisitDates;
 import org.halvern.storage.NewestRows;
@@ -147,17 +146,14 @@ final class VisitNumbers implements Closeable {
     if (patient != PatientTable.ABSENT) {
       withVisits.add(patient);
       Visit visit = visitOf(request.patient(event.patient()), event);
-      if (Notice.of(event) == null) {
-        visit.own.note(event);
-      }
+      visit.own.note(event);
     }
   }
 
   private static boolean namesVisit(Event sent) {
     return !sent.details().visit().isEmpty()
         && LegacyClaim.of(sent) == null
-        && Notice.of(sent) != Notice.ROW_KEY
-        && Notice.of(sent) != Notice.WAIT_OVER;
+        && sent.id().length() > 1;
   }
 
   private void noteOwn(Visit visit, Event row) {

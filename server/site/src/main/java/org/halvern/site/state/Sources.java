@@ -153,7 +153,6 @@ public final class Sources {
               .setGeneration(stamp)
               .setIds(change.getIds())
               .setBesideLegacy(change.getBesideLegacy())
-              .setDeals(Math.max(get(name).getDeals(), change.getDeals()))
               .setKeptChange(change.getKeptChange())
               .clearUnkeptTables()
               .addAllUnkeptTables(change.getUnkeptTablesList())
@@ -168,9 +167,6 @@ public final class Sources {
       }
       if (change.getChangesIds()) {
         source.setIdsChangedAt(stamp);
-      }
-      if (change.hasExports()) {
-        source.setExports(change.getExports());
       }
       sources.put(name, (change.getRemoves() ? source.setRemovedAt(stamp) : source).build());
     }

@@ -1,8 +1,7 @@
 package org.halvern.site.state;
 
-import static org.halvern.formats.source.RowContent.asWritten;
-
 import com.google.common.hash.Hashing;
+import java.util.regex.Pattern;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.DatesAlone;
@@ -12,6 +11,8 @@ import org.halvern.model.Times;
 /** The first and last dates of some events of a visit, or of none. */
 public final class VisitDates {
   private static final int MAX_WRITTEN_CHARS = EventFields.MAX_TEXT_CHARS - "@2024-01-01".length();
+
+  private static final Pattern PARTED = Pattern.compile("@\\d{4}-\\d\\d-\\d\\d$");
 
   private long first = Times.LATEST;
   private long last = Times.EARLIEST;
@@ -23,6 +24,11 @@ public final class VisitDates {
 
   static long keyOf(Event stored) {
     return keyOf(stored.patient(), asWritten(stored.details().visit()));
+  }
+
+  /** A stored visit's id as its data set has it. */
+  public static String asWritten(String visit) {
+    return visit.indexOf('@') < 0 ? visit : PARTED.matcher(visit).replaceFirst("");
   }
 
   private static String shortened(String id) {

@@ -76,8 +76,6 @@ public final class BulkLoader {
 
   /** How far a load is to go. */
   public enum Extent {
-    /** It is refused as it would be, and saves nothing. */
-    CHECK,
     /** Its patients become known to the ledger, but it counts only once it is adopted. */
     HOLD,
     SAVE
@@ -169,8 +167,8 @@ public final class BulkLoader {
 
   /** Saves events that only add. It keeps cores busy, so it belongs on a platform thread. */
   public LoadReport add(String site, ChangeRequest asked, EventSource sent) throws IOException {
-    Source source = source(asked.source());
-    SourceChange change = changeOf(asked, source).clearSource().setAddedTo(asked.source()).build();
+    catchUp();
+    SourceChange change = changeOf(asked).clearSource().setAddedTo(asked.source()).build();
     Optional<Logged> precedent = commits.precedent(change);
     if (precedent.isPresent()) {
       return commits.report(precedent.get());
@@ -218,15 +216,15 @@ public final class BulkLoader {
   public LoadOutcome load(
       String site, ChangeRequest asked, LoadOrder order, EventSource sent, Extent extent)
       throws IOException {
-    Source source = source(asked.source());
-    SourceChange change = changeOf(asked, source).build();
+    catchUp();
+    SourceChange change = changeOf(asked).build();
     Optional<Logged> precedent = commits.precedent(change);
     if (precedent.isPresent()) {
       return new LoadOutcome(commits.report(precedent.get()));
     }
-    // Reading again what the precedent may have waited for.
+
     Sources sources = state.contents().sources();
-    source = sources.get(asked.source());
+    Source source = sources.get(asked.source());
     // The same extract under a new name must not lose its choice of ids.
     if (order.ids() == PatientIds.UNSAID && LoadRequest.idsOf(source) == PatientIds.UNSAID) {
       order = order.with(LoadRequest.idsOf(sources.get(order.insteadOf())));
@@ -240,7 +238,7 @@ public final class BulkLoader {
       LoadRequest request, SourceChange asked, Difference.Events events, Extent extent)
       throws IOException {
     requireKnown(request.order().insteadOf());
-    boolean checkOnly = extent == Extent.CHECK;
+
     return inScratchFolder(
         folder -> {
           SourceChange.Builder change =
@@ -254,12 +252,7 @@ public final class BulkLoader {
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
-                  new Difference(
-                      request,
-                      checkOnly,
-                      folder,
-                      checkOnly ? _ -> true : bulk::addInMemory,
-                      inTurn::holdFindings)) {
+                  new Difference(request, folder, bulk::addInMemory, inTurn::holdFindings)) {
             EventStore store = state.contents().store();
             difference.find(
                 new PatientRoom(inTurn, store.patients(), limit),
@@ -271,8 +264,6 @@ public final class BulkLoader {
               return held(expected, "", difference);
             } else if (difference.isStopped()) {
               throw expected.refusal();
-            } else if (checkOnly) {
-              return new LoadOutcome(expected, null, difference.crosscheck());
             }
             change.setCounts(countsOf(expected, difference.addedCount()));
             difference.describeIn(change);
@@ -296,7 +287,7 @@ public final class BulkLoader {
   private static LoadOutcome held(LoadReport expected, String id, Difference difference) {
     List<Long> candidates = Longs.asList(difference.candidates().toLongArray());
     return new LoadOutcome(
-        expected, new LoadOutcome.Pending(id, difference.leftRows(), candidates), null);
+        expected, new LoadOutcome.Pending(id, difference.leftRows(), candidates));
   }
 
   private LoadOutcome outcomeOf(Logged logged, Difference difference) {
@@ -312,13 +303,12 @@ public final class BulkLoader {
     return LoadCounts.newBuilder()
         .setEvents(expected.events())
         .setOutranked(expected.outranked())
-        .setOutdated(expected.outdated())
         .setPlaceholders(rows - expected.stored());
   }
 
   /** Makes a load that was held count. */
   public LoadReport adopt(ChangeRequest asked, long heldId) throws IOException {
-    SourceChange change = changeOf(asked, source(asked.source())).build();
+    SourceChange change = changeOf(asked).build();
     return erasingNamesIfRefused(() -> commits.report(commits.adoptHeld(heldId, change)));
   }
 
@@ -345,9 +335,10 @@ public final class BulkLoader {
 
   /** Removes all of a source's rows. */
   public LoadReport unload(ChangeRequest asked) throws IOException {
+    catchUp();
     String name = asked.source();
     SourceChange change =
-        changeOf(asked, source(name))
+        changeOf(asked)
             .setKeepsIds(true)
             .addAllEmptied(state.contents().sources().unloadedWith(name))
             .setComparedAt(appliedPosition())
@@ -374,12 +365,11 @@ public final class BulkLoader {
         });
   }
 
-  /** A request that names no generation follows that which it finds. */
-  private static SourceChange.Builder changeOf(ChangeRequest asked, Source source) {
+  private static SourceChange.Builder changeOf(ChangeRequest asked) {
     return SourceChange.newBuilder()
         .setSource(asked.source())
         .setId(asked.id())
-        .setGeneration(asked.generation().orElse(source.getGeneration()));
+        .setGeneration(asked.generation());
   }
 
   /** A mistyped name would remove nothing, and leave the user thinking that it had. */

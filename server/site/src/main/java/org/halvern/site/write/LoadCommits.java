@@ -145,7 +145,6 @@ record LoadCommits(SiteLog log, SiteState state) {
         Math.max(0, verdict.getStored() - counts.getPlaceholders()),
         Math.max(0, verdict.getRemoved() - HandOver.count(counts.getStayingMap())),
         counts.getOutranked(),
-        counts.getOutdated(),
         HandOver.remarks(counts.getStayingMap()),
         List.of());
   }

@@ -1,9 +1,7 @@
 package org.halvern.site.write;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
-import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadReport;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The reply to a load.
  *
  * @param pending set if it was to be held, and has not counted
- * @param crosscheck if it was only checked, what the other sites of a dealt load must know
  */
 public record LoadOutcome(
-    @JsonUnwrapped LoadReport report,
-    @JsonUnwrapped @Nullable Pending pending,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Crosscheck crosscheck) {
+    @JsonUnwrapped LoadReport report, @JsonUnwrapped @Nullable Pending pending) {
   /**
    * @param held the id by which to adopt or drop it; empty if a stop has kept it from being held
    * @param candidates the words of a bit set of places in the load. Those events may be rows that
@@ -26,6 +21,6 @@ public record LoadOutcome(
   public record Pending(String held, List<LeftRow> left, List<Long> candidates) {}
 
   LoadOutcome(LoadReport report) {
-    this(report, null, null);
+    this(report, null);
   }
 }

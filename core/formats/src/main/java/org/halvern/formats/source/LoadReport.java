@@ -11,7 +11,8 @@ import org.halvern.model.Refusal;
  * @param stored how many were new
  * @param removed how many stored ones went
  * @param outranked how many were left out, since their ids had been corrected or retracted
- * @param comparison lines that say which events stay with another holder
+ * @param comparison lines that say which events stay with another holder, and how visits were
+ *     parted
  * @param stops why it is saved only with {@code --yes}
  */
 public record LoadReport(

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
@@ -80,6 +81,7 @@ public final class Difference implements Closeable {
   private long addedCount;
   private long addedPlaceholders;
   private boolean removes;
+  private List<String> visitRemarks = List.of();
   private boolean addsVisits;
   private boolean revisesCorrections;
   private boolean keepsAdded;
@@ -118,6 +120,7 @@ public final class Difference implements Closeable {
       storedBytes = shared.heapBytes();
       charge();
       compare(visits.keptApartIn(load), shared, progress);
+      visitRemarks = visits.remarks();
       removeWhatGoes(shared);
       leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
       candidates = shared.changedRows().candidates();
@@ -247,7 +250,7 @@ public final class Difference implements Closeable {
         Math.max(0, stored - addedPlaceholders - handOver.rows()),
         Math.max(0, removedEvents - HandOver.count(handOver.events())),
         findings.outranked,
-        HandOver.remarks(handOver.events()),
+        Stream.concat(HandOver.remarks(handOver.events()).stream(), visitRemarks.stream()).toList(),
         request.stops().all());
   }
 

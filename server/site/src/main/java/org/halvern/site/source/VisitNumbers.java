@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,6 +72,11 @@ final class VisitNumbers implements Closeable {
   private final RoaringBitmap listed = new RoaringBitmap();
   private @Nullable Spool spool;
 
+  /** Of the visits whose patient and id another data set has too. */
+  private long onSameDays;
+
+  private long onOtherDays;
+
   VisitNumbers(
       LoadRequest request,
       NewestRows stored,
@@ -104,18 +110,35 @@ final class VisitNumbers implements Closeable {
     addStoredPatients();
     scan(SourceRows.named(request.name()), this::noteOwn);
     others.forEach(source -> scan(source, VisitNumbers::noteOther));
-    long shared = 0;
     for (var visit : visits.values()) {
-      if (visit.value.isOfBoth()) {
-        shared += visit.value.own.meets(visit.value.others) ? 1 : -1;
+      if (visit.value.isOfBoth() && visit.value.own.meets(visit.value.others)) {
+        onSameDays++;
+      } else if (visit.value.isOfBoth()) {
+        onOtherDays++;
       }
     }
-    boolean sharesIds = shared > 0;
+    boolean sharesIds = onSameDays > onOtherDays;
     EventSource again = sent.read();
     return () -> {
       Event event = again.next();
       return event == null ? null : keptApart(event, sharesIds);
     };
+  }
+
+  /** What the majority decided, if that made a difference. It is a guess. */
+  List<String> remarks() {
+    if (onOtherDays == 0) {
+      return List.of();
+    }
+    return List.of(
+        String.format(
+            Locale.ROOT,
+            "Of the visits whose patient and id another data set has too, %,d lie on the same days and %,d on other days. %s",
+            onSameDays,
+            onOtherDays,
+            onSameDays > onOtherDays
+                ? "So the data sets are taken to share their ids, and each such pair counts as one visit."
+                : "So those on other days are taken for different visits, and have their first date added to their id."));
   }
 
   /** A small delta alone does not show whether two systems share their ids. */

@@ -91,8 +91,8 @@ public final class NewestRows implements AutoCloseable {
         of,
         source ->
             row ->
-                !except.has(source, row)
-                    && patient.test(source.patient(row))
+                patient.test(source.patient(row))
+                    && !except.has(source, row)
                     && standing.isStored(source, row),
         action);
   }
@@ -108,14 +108,37 @@ public final class NewestRows implements AutoCloseable {
       if (source instanceof Segment segment && segment.newestStamp() <= stamp) {
         continue;
       }
-      for (int row :
-          of.in(
-              layer, patients, row -> source.born(row) > stamp && standing.isStored(source, row))) {
-        if (!action.test(new Row(source.event(row, patients), source, row))) {
-          return;
-        }
+      if (!of.forEachIn(
+          layer,
+          patients,
+          row -> source.born(row) > stamp && standing.isStored(source, row),
+          row -> action.test(new Row(source.event(row, patients), source, row)))) {
+        return;
       }
     }
+  }
+
+  /** The numbers of some patients of whom a source has live events, up to so many. */
+  public RoaringBitmap somePatients(SourceRows of, int most) {
+    var standing = new StandingRows(pin.state);
+    var found = new RoaringBitmap();
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      RoaringBitmap retractions = source.retractions(layer.rows());
+      IntPredicate isNew =
+          row ->
+              !retractions.contains(row)
+                  && !found.contains(source.patient(row))
+                  && standing.isStored(source, row);
+      if (!of.forEachIn(
+          layer,
+          patients,
+          isNew,
+          row -> found.checkedAdd(source.patient(row)) && found.getCardinality() < most)) {
+        break;
+      }
+    }
+    return found;
   }
 
   /** Passes on those that are part of a correction which still waits. */
@@ -136,12 +159,13 @@ public final class NewestRows implements AutoCloseable {
     }
   }
 
-  /** Passes on the {@link Details#variant} of each live event of a source, which reads no disk. */
-  public void forEachVariant(SourceRows of, Consumer<Details> action) {
+  /** Passes on the {@link Details#variant} of each live event of a source, but for some. */
+  public void forEachVariant(SourceRows of, Marks except, Consumer<Details> action) {
     var standing = new StandingRows(pin.state);
     for (Layer layer : pin.state.layers()) {
       RowSource source = layer.source();
-      RoaringBitmap rows = of.in(layer, patients, row -> standing.isStored(source, row));
+      RoaringBitmap rows =
+          of.in(layer, patients, row -> !except.has(source, row) && standing.isStored(source, row));
       rows.andNot(source.retractions(layer.rows()));
       rows.forEach((int row) -> action.accept(source.variant(row)));
     }
@@ -150,7 +174,7 @@ public final class NewestRows implements AutoCloseable {
   /** False only if there is no such row. */
   public boolean mayHave(SourceRows of) {
     return Streams.stream(pin.state.layers())
-        .anyMatch(layer -> !of.in(layer, patients, _ -> true).isEmpty());
+        .anyMatch(layer -> !of.forEachIn(layer, patients, _ -> true, _ -> false));
   }
 
   /**

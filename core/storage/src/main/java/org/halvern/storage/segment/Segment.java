@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
@@ -267,25 +268,30 @@ public final class Segment extends RowSource {
   }
 
   @Override
-  public RoaringBitmap rowsWhere(Predicate<Details> variants, int count) {
-    var found = new RoaringBitmap();
+  public boolean forEachWhere(
+      Predicate<Details> variants, int count, IntPredicate wanted, IntPredicate action) {
     if (details == null) {
-      found.add(0L, variants.test(Details.NONE) ? rows : 0);
-      return found;
+      return !variants.test(Details.NONE) || super.forEachWhere(_ -> true, count, wanted, action);
     }
+    var passed = new BitSet();
+    var failed = new BitSet();
     for (int number = 0; number < series.size(); number++) {
-      var wanted = new BitSet();
-      for (int form = 0; form < details.formCount(number); form++) {
-        wanted.set(form, variants.test(details.variant(number, form)));
-      }
-      int end = wanted.isEmpty() ? 0 : series.firstRow(number + 1);
+      passed.clear();
+      failed.clear();
+      int end = series.firstRow(number + 1);
       for (int row = series.firstRow(number); row < end; row++) {
-        if (wanted.get((int) details.formOfRow.get(row))) {
-          found.add(row);
+        int form = (int) details.formOfRow.get(row);
+        if (failed.get(form) || !wanted.test(row)) {
+          continue;
+        } else if (!passed.get(form)) {
+          (variants.test(details.variant(number, form)) ? passed : failed).set(form);
+        }
+        if (passed.get(form) && !action.test(row)) {
+          return false;
         }
       }
     }
-    return found;
+    return true;
   }
 
   @Override

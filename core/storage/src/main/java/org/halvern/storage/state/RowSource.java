@@ -3,6 +3,7 @@ package org.halvern.storage.state;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
@@ -53,7 +54,29 @@ public abstract class RowSource {
    *
    * @param count the {@link Layer#rows}
    */
-  public abstract RoaringBitmap rowsWhere(Predicate<Details> variants, int count);
+  public RoaringBitmap rowsWhere(Predicate<Details> variants, int count) {
+    var found = new RoaringBitmap();
+    var _ =
+        forEachWhere(
+            variants,
+            count,
+            _ -> true,
+            row -> {
+              found.add(row);
+              return true;
+            });
+    return found;
+  }
+
+  /**
+   * Passes on those of them that are wanted, until the action returns false, and says whether it
+   * never did. Only the variants of wanted rows are decoded, since a real data set has millions.
+   */
+  public boolean forEachWhere(
+      Predicate<Details> variants, int count, IntPredicate wanted, IntPredicate action) {
+    return IntStream.range(0, count)
+        .allMatch(row -> !wanted.test(row) || !variants.test(variant(row)) || action.test(row));
+  }
 
   /** The row's {@link Details#variant}, which costs no read of the disk. */
   public abstract Details variant(int row);

@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Times;
@@ -178,17 +177,6 @@ public final class Tail extends RowSource {
   @Override
   public int patient(int row) {
     return rows[row].patient;
-  }
-
-  @Override
-  public RoaringBitmap rowsWhere(Predicate<Details> variants, int count) {
-    var found = new RoaringBitmap();
-    for (int row = 0; row < count; row++) {
-      if (variants.test(variant(row))) {
-        found.add(row);
-      }
-    }
-    return found;
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.model.Qualifiers;
@@ -121,7 +122,12 @@ final class CorrectedResource {
                   ? Original.of(slot.correction.id(), slot.correction)
                   : slot.original;
           String patient = request.patient(events.getFirst().patient());
+          String record = Records.of(events.getFirst());
           return !known.isOf(patient)
+              // A merge of its patient may have been undone since, or have gone to another.
+              && !known
+                  .record()
+                  .equals(record.isEmpty() ? Records.digest(events.getFirst().patient()) : record)
               && events.stream().noneMatch(known::saysTheSameAs)
               && request.order().successors().keySet().stream()
                   .map(request::patient)

@@ -114,7 +114,7 @@ public final class Difference implements Closeable {
         var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null;
         var visits =
             new VisitNumbers(request, stored, store.patients(), folder, this::holdVisits)) {
-      unkeptTables = KeptTables.check(request, stored);
+      KeptTables.requireFollows(request, stored);
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
       gone = stored.new Marks();
       storedBytes = shared.heapBytes();
@@ -152,17 +152,15 @@ public final class Difference implements Closeable {
       findings.replaced.requireAllListed();
       removeRestOfListed(shared, lose);
     } else if (request.replaces()) {
-      Predicate<Details> inTables = inTables();
+      SourceRows own = SourceRows.named(request.name());
+      scanRest(shared, own.where(inTables()), _ -> true, lose);
       scanRest(
           shared,
-          inTables.or(Difference::isOldMemo),
+          own.retractions().where(inTables().negate()).where(Difference::isOldMemo),
           _ -> true,
-          row -> {
-            if (row.event().deleted() || inTables.test(row.event().details())) {
-              lose.accept(row);
-            }
-          });
+          lose);
       requireHalfOfEachTable();
+      unkeptTables = KeptTables.unkeptAfter(request, shared.stored(), shared.kept());
     }
     findings.doubledTransfers.check(request);
   }
@@ -175,9 +173,10 @@ public final class Difference implements Closeable {
   /** A row that is no event has no patient, so one that holds an event goes by that event's. */
   private void removeRestOfListed(BatchComparison.Shared shared, Consumer<Row> lose) {
     RoaringBitmap listed = findings.replaced.numbers();
+    SourceRows own = SourceRows.named(request.name()).where(inTables());
     scanRest(
         shared,
-        inTables(),
+        own,
         listed::contains,
         row -> {
           if (!row.event().deleted()) {
@@ -187,7 +186,7 @@ public final class Difference implements Closeable {
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
       scanRest(
           shared,
-          inTables().and(HolderRows::mayBeOne),
+          own.retractions().where(HolderRows::mayBeOne),
           _ -> true,
           hold ->
               finder
@@ -339,14 +338,11 @@ public final class Difference implements Closeable {
 
   /** Passes on the source's rows that the load has neither kept nor overtaken. */
   private void scanRest(
-      BatchComparison.Shared shared,
-      Predicate<Details> details,
-      IntPredicate patient,
-      Consumer<Row> action) {
+      BatchComparison.Shared shared, SourceRows rows, IntPredicate patient, Consumer<Row> action) {
     shared
         .stored()
         .scan(
-            SourceRows.named(request.name()).where(details),
+            rows,
             shared.kept(),
             patient,
             row -> {

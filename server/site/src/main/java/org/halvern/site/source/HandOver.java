@@ -62,7 +62,7 @@ public final class HandOver {
   }
 
   private static SourceRows holdsOf(String holder) {
-    return SourceRows.named(holder).where(HolderRows::mayBeOne);
+    return SourceRows.named(holder).retractions().where(HolderRows::mayBeOne);
   }
 
   private static Optional<Row> heldBy(Row hold, NewestRows.Finder finder) {

@@ -14,12 +14,12 @@ import org.halvern.storage.SourceRows;
 final class KeptTables {
   private KeptTables() {}
 
-  /** Returns the tables whose events will come from no kept rows once the load has counted. */
-  static List<String> check(LoadRequest request, NewestRows stored) {
+  /** Refuses a load that does not follow from the rows which the site's events came from. */
+  static void requireFollows(LoadRequest request, NewestRows stored) {
     KeptRows kept = request.order().kept();
     Source source = request.source();
     if (!request.isDataSet()) {
-      return List.of();
+      return;
     } else if (source.getKeptChange() != kept.follows()
         && source.getKeptChange() != kept.change()) {
       throw new Refusal(
@@ -29,12 +29,19 @@ final class KeptTables {
     }
     if (request.order().mode() != LoadOrder.Mode.REPLACE || request.isOfSomePatients()) {
       requireAllKept(request, stored);
-      return List.of();
     }
+  }
+
+  /**
+   * For a load of all patients, returns the tables whose events will come from no kept rows.
+   *
+   * @param kept the stored rows that the load has too
+   */
+  static List<String> unkeptAfter(LoadRequest request, NewestRows stored, NewestRows.Marks kept) {
     List<String> others =
         request.coversEveryTable()
             ? List.of()
-            : tablesWithEvents(request, stored, request.order().tables());
+            : tablesWithEvents(request, stored, kept, request.order().tables());
     if (!others.isEmpty()) {
       request.stop(
           ("at site %s, the source %s also has events of %s, whose rows are neither in this load nor"
@@ -49,7 +56,7 @@ final class KeptTables {
     Source source = request.source();
     List<String> unkept =
         source.getKeptChange() == 0
-            ? tablesWithEvents(request, stored, List.of())
+            ? tablesWithEvents(request, stored, stored.new Marks(), List.of())
             : source.getUnkeptTablesList();
     if (!unkept.isEmpty()) {
       throw new Refusal(
@@ -61,11 +68,12 @@ final class KeptTables {
   }
 
   private static List<String> tablesWithEvents(
-      LoadRequest request, NewestRows stored, List<String> except) {
+      LoadRequest request, NewestRows stored, NewestRows.Marks passed, List<String> except) {
     SortedSet<String> tables = new TreeSet<>();
     if (request.holdsRows()) {
       stored.forEachVariant(
           SourceRows.named(request.name()).where(row -> !except.contains(Differences.tableOf(row))),
+          passed,
           variant -> tables.add(Differences.tableOf(variant)));
     }
     tables.remove("");

@@ -2,7 +2,6 @@ package org.halvern.site.source;
 
 import static org.halvern.site.state.VisitDates.asWritten;
 
-import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.Closeable;
@@ -146,16 +145,7 @@ final class VisitNumbers implements Closeable {
     if (withVisits.isEmpty()) {
       return;
     }
-    var some = new IntHashSet();
-    stored.scan(
-        SourceRows.named(request.name()),
-        stored.new Marks(),
-        patient -> some.size() < SAMPLE_PATIENTS && some.add(patient),
-        row -> {
-          if (!row.event().deleted()) {
-            withVisits.add(patients.numberOf(row.event().patient()));
-          }
-        });
+    withVisits.or(stored.somePatients(SourceRows.named(request.name()), SAMPLE_PATIENTS));
   }
 
   private void noteSent(Event event) {

@@ -54,7 +54,9 @@ public final class LateCorrections {
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       stored.scan(
-          SourceRows.named(SourceNames.correctionsOf(change.getSource())).where(Original::isIn),
+          SourceRows.named(SourceNames.correctionsOf(change.getSource()))
+              .retractions()
+              .where(Original::isIn),
           stored.new Marks(),
           _ -> true,
           row ->

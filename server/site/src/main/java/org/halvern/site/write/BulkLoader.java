@@ -253,6 +253,7 @@ public final class BulkLoader {
               BulkWriter bulk = newWriter(folder);
               var difference =
                   new Difference(request, folder, bulk::addInMemory, inTurn::holdFindings)) {
+            bulk.chargeTo(room::holdWritten);
             EventStore store = state.contents().store();
             difference.find(
                 new PatientRoom(inTurn, store.patients(), limit),

@@ -54,6 +54,24 @@ class FullMemoryTest {
   }
 
   @Test
+  void aLoadWhoseTagsWouldNotFitIsRefused(@TempDir Path root) throws Exception {
+    var roomFor7000Plain = new MemoryLimit(100_000, 1 << 30, () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(roomFor7000Plain))) {
+      List<Event> plain = Events.many("e", 2000);
+      List<Event> tagged =
+          plain.stream()
+              .map(
+                  one ->
+                      one.with(
+                          Details.NONE.withTags(
+                              ImmutableSortedMap.of("note", one.id().repeat(12)))))
+              .toList();
+      assertThat(cluster.at("a-1").load(tagged).expect(413).error()).contains("larger machines");
+      cluster.at("a-1").load(plain).expect(200);
+    }
+  }
+
+  @Test
   void patientsWhoWouldNotFitInTheHeapAreRefusedBeforeAnyIsNumbered(@TempDir Path root)
       throws Exception {
     var roomFor3000 =

@@ -25,6 +25,7 @@ import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
+import org.halvern.formats.source.SourceNames;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ record DataSetLoad(
             ? Map.of()
             : KeptSource.notesOf(
                 pathOf(replaced), new SiteSource(client, sites.getFirst(), replaced), err);
-    try (KeptSource kept = data.keepsRows() ? new KeptSource(pathOf(source), err) : null;
+    try (var kept = new KeptSource(pathOf(source), err);
         Closer closer = Closer.create()) {
       List<SiteShare> shares = new ArrayList<>();
       for (String site : sites) {
@@ -70,61 +71,50 @@ record DataSetLoad(
       PatientIdCheck ids =
           closer.register(new PatientIdCheck(client, sites.getFirst(), idsOf(shares.getFirst())));
       Intake intake;
-      LoadOrder order;
       try {
-        RowStore rows =
-            kept == null
-                ? closer.register(RowStore.scratch())
-                : kept.begin(
-                    shares,
-                    options.mode(),
-                    data.format(),
-                    sites.size() == 1 ? "" : seed + " " + sites);
+        String dealing = sites.size() == 1 ? "" : seed + " " + sites;
+        RowStore rows = kept.begin(shares, options.mode(), data.format(), dealing);
         if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
           rows.takePlaceOf(replacedNotes);
         }
         intake = read(data, notation, visitFile, shares, ids, rows);
-        for (SiteShare share : shares) {
-          share.finish();
-        }
-        order = orderFor(data, intake);
-        if (kept != null) {
-          kept.propose(intake.declared().tables());
-        }
+        kept.propose(intake.declared().tables());
       } catch (Refusal refusal) {
         throw JointSave.adding(refusal, JointSave.NOTHING_SAVED);
       }
-      Runnable lastCheck =
-          () -> {
-            if (shares.size() == 1) {
-              ids.askAgain();
-            }
-            // Rows are joined by the corrections of release 0.1, and change sites with their
-            // source.
-            if (intake.terms().replacesLegacy()
-                || (shares.size() > 1 && options.insteadOf() != null)) {
-              shares.forEach(SiteShare::requireSameCorrections);
-            }
-          };
-      var save = new JointSave(shares, out, err);
-
-      List<LoadReport> loaded;
-      try {
-        loaded = save.save(order, lastCheck);
-      } finally {
-        if (kept != null && save.mayHaveCounted()) {
-          kept.mayCount();
-        }
-      }
-      if (kept != null) {
-        kept.confirm();
-      }
+      List<LoadReport> loaded = save(orderFor(data, intake), shares, ids, kept);
       var report = new DataSetReport(intake, out);
       report.printRows(data);
       report.printSites(sites, seed, source, loaded);
     }
     for (String site : replaced == null ? List.<String>of() : sites) {
       KeptSource.forget(keptFolder, new SiteSource(client, site, requireNonNull(replaced)), err);
+    }
+  }
+
+  private List<LoadReport> save(
+      LoadOrder order, List<SiteShare> shares, PatientIdCheck ids, KeptSource kept)
+      throws IOException {
+    Runnable lastCheck =
+        () -> {
+          if (shares.size() == 1) {
+            ids.askAgain();
+          }
+          // Rows are joined by the corrections of release 0.1, and change sites with their source.
+          if (order.insteadOf().equals(SourceNames.LEGACY)
+              || (shares.size() > 1 && !order.insteadOf().isEmpty())) {
+            shares.forEach(SiteShare::requireSameCorrections);
+          }
+        };
+    var save = new JointSave(shares, out, err);
+    try {
+      List<LoadReport> loaded = save.save(order, lastCheck);
+      kept.confirm();
+      return loaded;
+    } finally {
+      if (save.mayHaveCounted()) {
+        kept.mayCount();
+      }
     }
   }
 
@@ -171,6 +161,9 @@ record DataSetLoad(
       }
       data.read(notation, intake);
       ids.ask();
+      for (SiteShare share : shares) {
+        share.finish();
+      }
       return intake;
     }
   }

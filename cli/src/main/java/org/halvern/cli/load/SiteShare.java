@@ -30,7 +30,7 @@ final class SiteShare implements Closeable {
   private final String insteadOf;
   private final SourceCorrections corrections;
   private final Spool spool;
-  private final @Nullable KeptSource kept;
+  private final KeptSource kept;
   private final CorrectedIds correctedIds;
   private final long changeId = SiteSource.newChangeId();
   private @Nullable CompletableFuture<HeldLoad> started;
@@ -38,7 +38,7 @@ final class SiteShare implements Closeable {
   /**
    * @param insteadOf the source whose place the load takes, or empty
    */
-  SiteShare(SiteSource source, LoadOrder.Kind kind, String insteadOf, @Nullable KeptSource kept)
+  SiteShare(SiteSource source, LoadOrder.Kind kind, String insteadOf, KeptSource kept)
       throws IOException {
     this.kept = kept;
     this.source = source;
@@ -61,7 +61,7 @@ final class SiteShare implements Closeable {
 
   /** The order as this site gets it. */
   private LoadOrder own(LoadOrder order) {
-    return kept == null ? order : order.with(kept.at(source));
+    return order.with(kept.at(source));
   }
 
   KnownCorrections.AtSite corrections() {

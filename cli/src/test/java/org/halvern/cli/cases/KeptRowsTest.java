@@ -189,8 +189,10 @@ final class KeptRowsTest {
             "concept.csv",
             CONCEPTS,
             "measurement.csv",
-            "PERSON_ID;measurement_id;measurement_date;measurement_concept_id;value_as_number\n"
-                + "p1;1.0;01/01/2024;3023103;7,50\n");
+            """
+            PERSON_ID;measurement_id;measurement_date;measurement_concept_id;value_as_number
+            p1;1.0;01/01/2024;3023103;7,50
+            """);
 
     assertThat(load(again, "--dates", "dmy").succeeded().out()).contains("0 new events, 1 repeat");
     load(sites.omop("2,p1,4"), "--add").succeeded();

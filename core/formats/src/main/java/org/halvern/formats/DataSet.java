@@ -139,11 +139,6 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
         .toList();
   }
 
-  /** Whether its importer keeps its rows. */
-  public boolean keepsRows() {
-    return true;
-  }
-
   public void read(Notation notation, Intake intake) throws IOException {
     intake.takeAll(() -> importer.read(notation, intake));
   }

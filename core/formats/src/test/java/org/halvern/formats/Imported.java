@@ -10,9 +10,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.Terms;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.Notice;
 import org.halvern.model.Event;
 
 /** What a folder became when it was dealt over many sites. */
@@ -29,7 +26,7 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
     Map<Event, Integer> events = new LinkedHashMap<>();
     List<EventSink> sites =
         IntStream.range(0, SITES)
-            .<EventSink>mapToObj(site -> withoutNeeds(event -> events.put(event, site)))
+            .<EventSink>mapToObj(site -> withoutNotices(event -> events.put(event, site)))
             .toList();
     DataSet data = DataSet.inFolder(folder, null);
     // FHIR's own files would count in place of the kept resources.
@@ -42,14 +39,10 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
             intake -> (intake.kept().isFirst() ? data : again).read(notation, intake)));
   }
 
-  /** Leaves out what only tells the site about the load. */
-  public static EventSink withoutNeeds(EventSink sink) {
+  /** Leaves out the notices of ids that events no longer have. */
+  public static EventSink withoutNotices(EventSink sink) {
     return event -> {
-      boolean supersedes = event.deleted() && event.id().startsWith("c");
-      if (!supersedes
-          && NeededRows.of(event) == null
-          && Notice.of(event) == null
-          && !Memos.isMemo(event)) {
+      if (!event.deleted()) {
         sink.write(event);
       }
     };
@@ -68,9 +61,6 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
   /** As the files of rules write an event. */
   public static String shown(Event event) {
     var details = event.details();
-    if (event.deleted()) {
-      return "takes back a " + details.tags().get("table");
-    }
     var text = new StringBuilder(event.patient() + " " + event.code().replace("SNOMED:", "$"));
     text.append(' ').append(shown(event.time()));
     if (details.end() != null) {

@@ -55,7 +55,7 @@ public final class TwoReadings {
     return IntStream.range(0, sites.size())
         .<EventSink>mapToObj(
             site -> {
-              EventSink noted = Imported.withoutNeeds(event -> all.add(Map.entry(site, event)));
+              EventSink noted = Imported.withoutNotices(event -> all.add(Map.entry(site, event)));
               return event -> {
                 noted.write(event);
                 sites.get(site).write(event);

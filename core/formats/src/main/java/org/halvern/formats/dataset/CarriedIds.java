@@ -73,7 +73,7 @@ final class CarriedIds {
             }
             // A correction that is made later, from an older export, would miss the event.
             if (!corrections.hasName(RowIds.own(old.id())) && standing.add(RowIds.own(old.id()))) {
-              after.get(row).entry().needs.add(SupersededIds.notice(old));
+              after.get(row).entry().superseded.add(SupersededIds.notice(old));
             }
           }
         });

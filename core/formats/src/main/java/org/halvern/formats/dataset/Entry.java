@@ -8,17 +8,10 @@ import org.halvern.formats.Field;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.earlier.Release;
-import org.halvern.formats.source.Awaited;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.ResourceVersion;
-import org.halvern.formats.source.RowIds;
-import org.halvern.formats.source.Ward;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.formats.table.When;
-import org.halvern.model.Details;
 import org.halvern.model.Event;
-import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +34,8 @@ public final class Entry {
   /** Like those of a {@link Fact}. */
   List<String> tags = List.of();
 
-  /** What every site is told: {@link NeededRows}, notices and memos. */
-  final List<Event> needs = new ArrayList<>(0);
+  /** The {@link SupersededIds#notice} of each event that it no longer gives under that id. */
+  final List<Event> superseded = new ArrayList<>(0);
 
   String visit = "";
   int site = NOWHERE;
@@ -71,9 +64,6 @@ public final class Entry {
    * @param rows all that the event stands for
    */
   record Joint(String code, Entry dating, List<Entry> rows) {}
-
-  /** The memos and notices of what its facts await. */
-  List<Event> waits = List.of();
 
   /** Where the row was read, for the report. */
   int file;
@@ -157,38 +147,6 @@ public final class Entry {
     for (Entry reading = this; reading != null; reading = reading.previous) {
       reading.file = fileNumber;
       reading.line = lineNumber;
-    }
-  }
-
-  /** Says that the row would be read otherwise beside rows that the load lacks. */
-  public Entry needs(NeededRows need) {
-    return needs(need, Times.EARLIEST);
-  }
-
-  public Entry needs(NeededRows need, long time) {
-    if (need.isOfAll() || !patient.isEmpty()) {
-      needs.add(need.asEvent(patient, time));
-    }
-    return this;
-  }
-
-  /** Says that the row refers to one of that table which the load lacks. */
-  public Entry lacks(String otherTable, String otherId) {
-    if (!otherId.isEmpty()) {
-      needs.add(Memos.ofLacking(otherTable, otherId));
-    }
-    return this;
-  }
-
-  /** Leaves a memo at every site. */
-  public void tells(Event memo) {
-    needs.add(memo);
-  }
-
-  /** Says that the resource gives no admission only because it lies within that visit. */
-  void wardOf(String whole, @Nullable When end) {
-    if (version != null && table.equals("Encounter")) {
-      needs.add(Ward.memo(rowKey, version, whole, end));
     }
   }
 
@@ -284,36 +242,6 @@ public final class Entry {
    */
   public Fact visit(String kind, @Nullable When start) {
     return add(kind.equals(Codes.ADMISSION) ? Role.INPATIENT_VISIT : Role.VISIT, start).code(kind);
-  }
-
-  /**
-   * Says what would make the fact give other events.
-   *
-   * @param at null if the load has that, so that an earlier load's memo can go
-   */
-  void awaits(Awaited kind, Fact fact, @Nullable When at) {
-    awaits(kind, fact, at, null);
-  }
-
-  void awaits(Awaited kind, Fact fact, @Nullable When at, @Nullable When until) {
-    if (at == null && version != null) {
-      return; // A resource's memos go with its version.
-    }
-    String code = fact.codes.isEmpty() ? "" : fact.codes.getFirst().text();
-    String written = fact.start == null ? "" : Long.toString(fact.start.time());
-    String id =
-        RowIds.ofResource(
-            kind.name(), String.join("\n", table, rowKey, patient, visit, code, written), 0);
-    waits = waits.isEmpty() ? new ArrayList<>(2) : waits;
-    if (at == null) {
-      waits.add(Notice.WAIT_OVER.asEvent(patient, 0, Details.NONE.withVisit(id)));
-      return;
-    }
-    var wait = new Awaited.Wait(kind, kind.keyOf(patient, visit, version != null), at, until);
-    waits.add(
-        version == null
-            ? wait.asMemo(id, table, ResourceVersion.UNKNOWN, "")
-            : wait.asMemo(id, table, version, rowKey));
   }
 
   Entry oldest() {

@@ -38,7 +38,7 @@ final class EntryCodec {
   private static final int HAS_END_AGE = 32;
   private static final int HOLDS_EVERY_LATER_WARD = 64;
   private static final int NEWLY_A_STAY = 128;
-  private static final int ADMITTED_EARLIER = 256;
+
   private static final int STILL_THERE = 512;
 
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
@@ -185,7 +185,6 @@ final class EntryCodec {
             | (Double.isNaN(fact.endAge) ? 0 : HAS_END_AGE)
             | (fact.holdsEveryLaterWard ? HOLDS_EVERY_LATER_WARD : 0)
             | (fact.isNewlyAStay ? NEWLY_A_STAY : 0)
-            | (fact.wasAdmittedEarlier ? ADMITTED_EARLIER : 0)
             | (fact.isStillThere ? STILL_THERE : 0)
             | (fact.former == null ? 0 : HAS_FORMER));
     if (!Double.isNaN(fact.endAge)) {
@@ -227,7 +226,7 @@ final class EntryCodec {
       fact.endAge = in.readDouble();
     }
     fact.holdsEveryLaterWard = (flags & HOLDS_EVERY_LATER_WARD) != 0;
-    fact.wasAdmittedEarlier = (flags & ADMITTED_EARLIER) != 0;
+
     fact.isNewlyAStay = (flags & NEWLY_A_STAY) != 0;
     fact.isStillThere = (flags & STILL_THERE) != 0;
     fact.open = (flags & OPEN) != 0;

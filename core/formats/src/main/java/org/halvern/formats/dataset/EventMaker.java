@@ -72,9 +72,6 @@ final class EventMaker {
               ? RowIds.ofContent(
                   entry.rowKey, event("", happening, code, start.time(), details), tags.hash())
               : RowIds.ofResource(entry.table, entry.rowKey, events.size());
-      if (entry.version != null && (happening.comesFirst || happening.comesLast)) {
-        id = RowIds.asUndated(id);
-      }
       if (entry.version != null && isNewToItsResource(happening, code)) {
         id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
         id = withIdAtFormerAdmission(id, happening, code);

@@ -59,7 +59,6 @@ public final class Fact {
   /** Whether release 0.2 made no stay of this resource. */
   boolean isNewlyAStay;
 
-  boolean wasAdmittedEarlier;
   double endAge = Double.NaN;
   String partOf = "";
   StayRows.Edge edge = StayRows.Edge.NONE;
@@ -175,16 +174,6 @@ public final class Fact {
   /** Names the visit of which this visit is a part. */
   public Fact partOf(String visit) {
     partOf = normal(visit);
-    return this;
-  }
-
-  /** Says that an earlier load has the stay of which this visit is a part. */
-  public Fact admittedEarlier() {
-    if (role == Role.INPATIENT_VISIT) {
-      role = Role.VISIT;
-      wasAdmittedEarlier = true;
-      codes.removeIf(code -> code.text.equals(Codes.ADMISSION));
-    }
     return this;
   }
 

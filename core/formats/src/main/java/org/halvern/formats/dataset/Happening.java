@@ -20,9 +20,6 @@ final class Happening {
   /** Whether it is a death with no date, which follows all else on the date that it is given. */
   boolean comesLast;
 
-  /** Whether it is a sex that has no birth to take its date from. */
-  boolean comesFirst;
-
   /** Of an admission, its stay; likewise of the discharge. */
   Stays.@Nullable Stay stay;
 

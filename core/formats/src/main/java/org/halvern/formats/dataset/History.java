@@ -1,22 +1,14 @@
 package org.halvern.formats.dataset;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.halvern.formats.dataset.Fact.Role;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.Notice;
-import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /** Turns all rows of one patient into events, by the rules that every data set shares. */
@@ -75,10 +67,6 @@ record History(
     IntensiveCare.mark(happenings, asBefore);
     endPeriods(happenings);
     DatesAlone.settle(happenings);
-    tellOfWaits(entries);
-    if (!happenings.isEmpty()) {
-      tellOfDeath(happenings, entries.getFirst().needs);
-    }
 
     Reasons.putLast(happenings);
     var events = new IdentityHashMap<Entry, List<Event>>(entries.size());
@@ -100,58 +88,6 @@ record History(
       outcomes.add(new Outcome(entry, entry.skipped.isEmpty() ? made : List.of(), byHash));
     }
     return outcomes;
-  }
-
-  /** Rows with no key may be alike, and a load has each id once. */
-  private static void tellOfWaits(List<Entry> entries) {
-    Set<String> told = new HashSet<>();
-    for (Entry entry : entries) {
-      for (Event wait : entry.waits) {
-        if (!Memos.isMemo(wait)) {
-          entry.needs.add(wait);
-        } else if (told.add(wait.id())) {
-          entry.needs.add(wait);
-          entry.needs.add(Notice.WAITS.asEvent(entry.patient, 0, wait.details()));
-        }
-      }
-    }
-  }
-
-  /** What becomes of a death with no date that an earlier load had. */
-  private void tellOfDeath(List<Happening> happenings, List<Event> told) {
-    String patient = happenings.getFirst().entry.patient;
-    long date = Long.MIN_VALUE;
-    long time = Long.MIN_VALUE;
-    for (Happening known : happenings) {
-      if (known.fact.role == Role.DEATH) {
-        told.add(noticeOf(known));
-        if (!known.comesLast || !siteChooser.hasChoice()) {
-          return;
-        }
-        told.add(Memos.ofDealtDeath(known.entry.table, patient));
-        continue;
-      }
-      date = Math.max(date, (known.end == null ? known.start : known.end).date());
-      boolean hasEnded = known.end != null && known.end.isTimed() && !known.open;
-      time = Math.max(time, (hasEnded ? requireNonNull(known.end) : known.start).time());
-    }
-    if (siteChooser.hasChoice() && date != Long.MIN_VALUE) {
-      Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);
-      told.add(DatesAlone.movedTo(notice, date, Math.max(date, time)));
-    }
-  }
-
-  private Event noticeOf(Happening death) {
-    String table = death.entry.table;
-    Details dating = Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, table));
-    if (siteChooser.hasChoice()) {
-      dating =
-          death.comesLast
-              ? dating.withTags(
-                  ImmutableSortedMap.of(Tags.TABLE, table, Tags.WRITTEN_DATE, Tags.NONE))
-              : dating.withDating(0, !death.start.isTimed());
-    }
-    return Notice.DEATH.asEvent(death.entry.patient, death.start.date(), dating);
   }
 
   private static void endPeriods(List<Happening> happenings) {

@@ -17,7 +17,6 @@ import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.table.Table;
-import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,13 +137,13 @@ public final class Intake {
 
   public void take(RowCounts tally, long line, Ready row) throws IOException {
     rowTaken();
-    outlets.first().sendNeeds(row.entry);
+
     if (row.bytes != null) {
       piles.add(row.entry.patient, tally.number, line, row.bytes);
     } else {
       row.entry.line = line;
       tally.count(row.entry, List.of());
-      outlets.first().takeBack(row.entry);
+      outlets.first().claimLegacy(row.entry, List.of());
     }
   }
 
@@ -157,11 +156,6 @@ public final class Intake {
     if (!kept.sendsAll()) {
       outlets.list(ListedPatient.asEvent(patient));
     }
-  }
-
-  /** Passes on an event that belongs to no row, such as a deletion. */
-  public void toEverySite(Event event) throws IOException {
-    outlets.first().toEverySite(event);
   }
 
   /** Passes on all that one patient's rows gave. Any thread may call it. */

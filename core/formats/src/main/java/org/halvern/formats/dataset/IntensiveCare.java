@@ -4,7 +4,6 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.halvern.formats.source.Awaited;
 import org.halvern.formats.table.When;
 import org.jspecify.annotations.Nullable;
 
@@ -30,25 +29,18 @@ final class IntensiveCare {
     List<Entry> rows = new ArrayList<>(0);
     for (Happening next : transfers) {
       When end = (next.open || next.fact.isStillThere) && !asBefore ? lastKnown(next) : next.end;
-      // From where this row alone shows that the patient is there.
-      When from = null;
       if (current == null || !isStillThere(current.start, until, next.start)) {
         next.fact.code(Codes.ICU_TRANSFER);
         current = next;
-        from = next.start;
+
         until = end;
         rows = new ArrayList<>(1);
         next.entry.givesFor(Codes.ICU_TRANSFER, next.entry, rows);
       } else if (!asBefore && end != null && (until == null || Stays.endsLater(end, until))) {
-        from = until == null ? next.start : until;
+
         until = end;
       }
       rows.add(next.entry);
-      next.entry.awaits(
-          Awaited.END_OF_INTENSIVE_CARE,
-          next.fact,
-          current.entry.equals(next.entry) ? null : next.start);
-      next.entry.awaits(Awaited.INTENSIVE_CARE, next.fact, from, end);
     }
   }
 

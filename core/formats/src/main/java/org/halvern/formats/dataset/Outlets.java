@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.History.Outcome;
@@ -30,8 +29,8 @@ final class Outlets {
   private final Map<Thread, Account> accounts = new ConcurrentHashMap<>();
 
   Outlets(List<List<EventSink>> sinks, Terms terms) {
-    Set<String> saidOnce = ConcurrentHashMap.newKeySet();
-    outlets = sinks.stream().map(sites -> new Outlet(sites, saidOnce, terms)).toList();
+
+    outlets = sinks.stream().map(sites -> new Outlet(sites, terms)).toList();
   }
 
   Outlet first() {

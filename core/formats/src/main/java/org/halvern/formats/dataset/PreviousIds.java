@@ -132,7 +132,7 @@ final class PreviousIds {
     earlierEvents.forEach(
         (old, place) -> {
           if (known.add(RowIds.own(old.id()))) {
-            entries.get(place).needs.add(SupersededIds.notice(old));
+            entries.get(place).superseded.add(SupersededIds.notice(old));
           }
         });
   }

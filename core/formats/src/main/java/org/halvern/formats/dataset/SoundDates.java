@@ -9,12 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Fact.Role;
-import org.halvern.formats.source.Awaited;
-import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives one patient's facts sound dates in place of missing, partial and placeholder ones. */
 final class SoundDates {
   static final long YEAR_3000 = When.NEVER.date();
-  private static final When ANY_DATE = When.day(YEAR_3000);
+
   private static final int OLDEST_AGE = 150;
 
   private final List<Entry> entries;
@@ -35,9 +31,6 @@ final class SoundDates {
    * Nothing before this is a real date. The first of the year 1 is the least that many types hold.
    */
   private long earliest = Times.EARLIEST + SECONDS_PER_DAY;
-
-  /** If the birth is unknown: one after this would have changed some date. */
-  private long bornBy = Times.LATEST;
 
   private SoundDates(List<Entry> entries) {
     this.entries = entries;
@@ -60,9 +53,7 @@ final class SoundDates {
         }
       }
     }
-    if (birth == null) {
-      entries.getFirst().needs(NeededRows.BIRTH, bornBy);
-    }
+
     return dated;
   }
 
@@ -91,7 +82,7 @@ final class SoundDates {
     When start =
         switch (fact.role) {
           case BIRTH -> sound(fact.start);
-          case SEX -> dateOfSex(entry, fact);
+          case SEX -> dateOfSex();
           case DEATH -> dateOfDeath(entry, fact);
           default -> start(entry, fact);
         };
@@ -100,7 +91,7 @@ final class SoundDates {
     }
     var happening = new Happening(entry, fact, former(fact), start);
     happening.comesLast = fact.role == Role.DEATH && sound(fact.start) == null;
-    happening.comesFirst = fact.role == Role.SEX && birth == null;
+
     if (fact.role != Role.SEX) {
       tagStart(happening);
     }
@@ -122,24 +113,11 @@ final class SoundDates {
 
   private @Nullable When start(Entry entry, Fact fact) {
     When own = sound(fact.start);
-    if (own != null) {
-      bornBy = Math.min(bornBy, own.date() + (own.isPartial() ? 0 : 366 * SECONDS_PER_DAY));
-    } else if (fact.age >= 0) {
-      bornBy = Times.EARLIEST;
-      entry.awaits(Awaited.BIRTH, fact, birth == null ? ANY_DATE : null);
-    }
     if (own != null && !own.isPartial()) {
       return own;
     }
     When ofVisit = fact.isVisit() ? firstDateIn(entry.visit) : visitStarts.get(entry.visit);
     if (own != null) {
-      awaitVisit(entry, fact, ofVisit);
-      if (!fact.isVisit() && !entry.visit.isEmpty()) {
-        entry.awaits(
-            own.precision() == YEAR ? Awaited.VISIT_IN_YEAR : Awaited.VISIT_IN_MONTH,
-            fact,
-            ofVisit == null || holds(own, ofVisit) ? null : own);
-      }
       return within(own, ofVisit, entry);
     }
     if (birth != null && fact.age >= 0 && fact.age <= OLDEST_AGE) {
@@ -151,13 +129,10 @@ final class SoundDates {
       entry.note("it has no date of its own, so the date of its record is taken");
       return fallback;
     }
-    awaitVisit(entry, fact, ofVisit);
+
     if (ofVisit != null) {
       entry.note("it has no sound date, so its visit's is taken");
       return When.day(ofVisit.date());
-    }
-    if (!entry.visit.isEmpty() || entry.version != null) {
-      entry.needs(NeededRows.VISITS); // An Encounter may list a resource that does not name it.
     }
     When end = sound(fact.end);
     if (end != null) {
@@ -166,30 +141,13 @@ final class SoundDates {
     return end;
   }
 
-  private static void awaitVisit(Entry entry, Fact fact, @Nullable When ofVisit) {
-    if (entry.visit.isEmpty()) {
-      return;
-    }
-    if (fact.isVisit()) {
-      entry.awaits(Awaited.ROW_OF_VISIT, fact, ofVisit == null ? ANY_DATE : ofVisit);
-    } else if (ofVisit == null) {
-      entry.awaits(Awaited.VISIT, fact, ANY_DATE);
-    } else {
-      // No tag shows that a partial date became the visit's, and adding one would change ids.
-      boolean takesIt = fact.start != null && fact.start.isPartial() && holds(fact.start, ofVisit);
-      entry.awaits(Awaited.VISIT, fact, takesIt ? When.day(ofVisit.date()) : null);
-    }
-  }
-
   /** The visit's date if it lies in the month or year; or else the first that the patient lived. */
   private When within(When partial, @Nullable When ofVisit, Entry entry) {
     if (ofVisit != null && holds(partial, ofVisit)) {
       entry.note("its date is partial, so its visit's is taken");
       return When.day(ofVisit.date());
     }
-    if (ofVisit == null && !entry.visit.isEmpty()) {
-      entry.needs(NeededRows.VISITS);
-    }
+
     entry.note("its date is partial, so the start of its month or year is taken");
     return birth != null && holds(partial, birth)
         ? new When(birth.date(), birth.date(), partial.precision())
@@ -222,25 +180,10 @@ final class SoundDates {
     return firstDates.get(visit);
   }
 
-  private @Nullable When dateOfSex(Entry entry, Fact fact) {
-    // In other formats the birth is in the same row.
-    boolean isOwnRow = entry.rowKey.isEmpty() && entry.facts.size() == 1;
-    if (birth != null) {
-      if (isOwnRow) {
-        entry.awaits(Awaited.FIRST_EVENT, fact, null);
-      }
-      return When.day(birth.date());
-    }
-    Optional<Long> first = dated.stream().map(h -> h.start.date()).min(Long::compare);
-    if (entry.version != null || entry.table.equals(PersonMemos.TABLE)) {
-      entry.needs(NeededRows.FIRST_EVENT, first.orElse(Times.LATEST));
-      if (first.isEmpty() && entry.version == null) {
-        entry.tells(PersonMemos.UNDATED_SEX.of(entry.patient));
-      }
-    } else if (isOwnRow) {
-      entry.awaits(Awaited.FIRST_EVENT, fact, first.map(When::day).orElse(ANY_DATE));
-    }
-    return first.map(When::day).orElse(null);
+  private @Nullable When dateOfSex() {
+    return birth != null
+        ? When.day(birth.date())
+        : dated.stream().map(h -> h.start.date()).min(Long::compare).map(When::day).orElse(null);
   }
 
   private @Nullable When dateOfDeath(Entry entry, Fact fact) {
@@ -263,11 +206,8 @@ final class SoundDates {
       date = Math.max(date, recorded.date());
       fact.tag(Tags.RECORDED, written(recorded));
     }
-    entry.needs(NeededRows.HISTORY, date);
+
     if (recorded == null && dated.isEmpty()) {
-      if (entry.table.equals(PersonMemos.UNDATED_DEATH.table())) {
-        entry.tells(PersonMemos.UNDATED_DEATH.of(entry.patient));
-      }
       return null;
     }
     entry.note("the death has no date, so it is put after all that is known of the patient");
@@ -290,16 +230,11 @@ final class SoundDates {
     When written = fact.end;
     happening.open = fact.open || (written != null && written.date() >= YEAR_3000);
     When end = sound(written);
-    if (end == null && fact.endAge >= 0 && fact.endAge <= OLDEST_AGE) {
-      if (birth == null) {
-        bornBy = Times.EARLIEST;
-        happening.entry.awaits(Awaited.BIRTH, fact, ANY_DATE);
-      } else {
-        happening.entry.note(
-            "it has no end, so the day on which the patient reached its age is taken");
-        end = When.day(atAge(birth, fact.endAge).date());
-        fact.tag(Tags.WRITTEN_END, written(written));
-      }
+    if (end == null && birth != null && fact.endAge >= 0 && fact.endAge <= OLDEST_AGE) {
+      happening.entry.note(
+          "it has no end, so the day on which the patient reached its age is taken");
+      end = When.day(atAge(birth, fact.endAge).date());
+      fact.tag(Tags.WRITTEN_END, written(written));
     }
     if (end != null) {
       end = end.last();

@@ -5,12 +5,10 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.halvern.formats.earlier.Release;
-import org.halvern.formats.source.Awaited;
 
 /** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
 final class StayRows {
@@ -69,14 +67,7 @@ final class StayRows {
               .filter(entry -> entry.facts.stream().anyMatch(fact -> fact.has(Codes.ADMISSION)))
               .map(entry -> entry.visit)
               .collect(toSet());
-      Set<Mark> paired = pairByTime(marks, admitted);
-      for (Mark end : marks) {
-        if (end.ends()) {
-          boolean isPaired =
-              paired.contains(end) || (!end.visit().isEmpty() && admitted.contains(end.visit()));
-          end.entry.awaits(Awaited.ADMISSION, end.fact, isPaired ? null : end.fact.start);
-        }
-      }
+      pairByTime(marks, admitted);
       pairInFileOrder(entries);
     }
   }
@@ -97,12 +88,9 @@ final class StayRows {
     }
   }
 
-  /**
-   * Where either has no id, a discharge ends the latest admission, or else one at its own time.
-   * Returns those that do.
-   */
-  private static Set<Mark> pairByTime(List<Mark> marks, Set<String> admitted) {
-    Set<Mark> paired = new HashSet<>();
+  /** Where either has no id, a discharge ends the latest admission, or else one at its own time. */
+  private static void pairByTime(List<Mark> marks, Set<String> admitted) {
+
     Mark waiting = null;
     Mark spare = null;
     for (Mark mark : marks) {
@@ -119,10 +107,8 @@ final class StayRows {
         waiting.fact.until(end.fact.start);
         waiting = null;
         spare = null;
-        paired.add(end);
       }
     }
-    return paired;
   }
 
   /** The next discharge in an unbroken run of the patient's rows, whatever its id. */

@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -113,10 +111,6 @@ final class Stays {
       } else if (happening.fact.isVisit()) {
         joinable.add(happening);
       }
-      if (happening.fact.wasAdmittedEarlier) {
-        happening.entry.wardOf(happening.fact.partOf, happening.end);
-        describeIfUnseen(happening, happening.fact.partOf);
-      }
     }
     Stay previous = null;
     for (Stay stay : joinOverlapping(joinParts(joinable))) {
@@ -148,7 +142,7 @@ final class Stays {
         visit.entry.note("it is part of a stay that began earlier, so it gives no admission");
       }
     }
-    leaveMemos(stay);
+
     stay.admission.fact.role = Role.ADMISSION;
     // A correction of the admission under release 0.1 keeps the span out too.
     stay.admission.fact.code(Codes.STAY, "", stay.admission.fact.codes.getFirst().former());
@@ -177,58 +171,6 @@ final class Stays {
         return;
       }
     }
-  }
-
-  /**
-   * A resource's later version replaces its events, and those of a joined stay depend on all of its
-   * visits. Wards that lie within the whole that they name change nothing while it stands.
-   */
-  private static void leaveMemos(Stay stay) {
-    Happening admission = stay.admission;
-    if (admission.entry.version == null) {
-      return;
-    }
-    boolean hasOnlyWards =
-        Objects.equals(stay.end, admission.end)
-            && stay.visits.stream().allMatch(v -> v == admission || !v.fact.partOf.isEmpty());
-    for (Happening visit : stay.visits) {
-      Entry entry = visit.entry;
-      if (!entry.table.equals("Encounter") || entry.needs.stream().anyMatch(Memos::isMemo)) {
-        continue;
-      }
-      if (!hasOnlyWards) {
-        entry.needs.add(Memos.ofJoinedVisit(entry.table, entry.rowKey, admission.entry.rowKey));
-      } else if (!entry.equals(admission.entry)) {
-        entry.wardOf(admission.entry.rowKey, visit.end);
-      }
-    }
-    stay.visits.forEach(visit -> describeIfUnseen(visit, admission.entry.rowKey));
-    Entry own = admission.entry;
-    if (!admission.fact.partOf.isEmpty()
-        && own.table.equals("Encounter")
-        && own.needs.stream()
-            .noneMatch(memo -> Ward.isMemo(memo.details()) || Ward.isMemoOfApart(memo.details()))) {
-      own.needs.add(Ward.memoOfApart(own.rowKey, admission.entry.version, admission.fact.partOf));
-    }
-  }
-
-  /** A ward with no code gives no event, so its memo has the times that others follow. */
-  private static void describeIfUnseen(Happening visit, String wholeId) {
-    if (!visit.fact.codes.isEmpty()) {
-      return;
-    }
-    When start = visit.start;
-    When end = visit.end == null ? start : visit.open ? When.day(visit.end.date()) : visit.end;
-    When last = endsLater(end, start) ? end : start;
-    visit.entry.needs.replaceAll(
-        need ->
-            Memos.isMemo(need) && !Memos.isOfLacking(need)
-                ? Ward.lasting(start.isTimed() ? Ward.starting(need, start) : need, wholeId, last)
-                : need);
-  }
-
-  static boolean areOne(Happening visit, Happening later) {
-    return new Stay(visit).holdsStartOf(new Stay(later));
   }
 
   private static List<Stay> joinParts(List<Happening> happenings) {

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -18,33 +17,6 @@ public final class Declared {
   private final Map<String, String> successors = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
   private final List<String> stops = new ArrayList<>();
-  private final NavigableSet<Long> exportTimes = new TreeSet<>();
-  private long wholeAt = ResourceVersion.NO_TIME;
-
-  /**
-   * An export shows its server as of this time, in milliseconds.
-   *
-   * @param isWhole whether it has all resources of its types
-   */
-  public void exportedAt(long time, boolean isWhole) {
-    if (time != ResourceVersion.NO_TIME) {
-      exportTimes.add(time);
-      wholeAt = isWhole && (wholeAt == ResourceVersion.NO_TIME || time < wholeAt) ? time : wholeAt;
-    }
-  }
-
-  public long exportedAt() {
-    return exportTimes.isEmpty() ? ResourceVersion.NO_TIME : exportTimes.last();
-  }
-
-  public List<Long> earlierExports() {
-    return List.copyOf(exportTimes.headSet(exportedAt()));
-  }
-
-  /** Of several whole exports, the oldest, since each may be of other types. */
-  public long wholeAt() {
-    return wholeAt;
-  }
 
   /** The data set has this table or resource type, even if with no rows. */
   public void table(String name) {

@@ -25,13 +25,12 @@ import org.halvern.model.Event;
  * that in, and stores 14 characters.
  *
  * <pre>
- * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " u" | " k" }
+ * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " k" }
  * </pre>
  *
  * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that a
- * later release gave the same row. After "e" stands that of the event which ends this span, and "u"
- * marks an event that takes its date from the patient's other rows. "k" marks one whose row is
- * kept, and not in the delta itself.
+ * later release gave the same row. After "e" stands that of the event which ends this span, and "k"
+ * marks an event whose row is kept, and not in the delta itself.
  *
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
  */
@@ -41,7 +40,7 @@ public final class RowIds {
   static final char BEFORE_FORMER = ' ';
   static final String OF_FIRST_RELEASE = "h";
   static final String BEFORE_FORMER_END = "e";
-  static final String UNDATED = "u";
+
   static final String ONLY_KEPT = "k";
   public static final int CONTENT_CHARS = 14;
   static final int RESOURCE_CHARS = 13;
@@ -128,10 +127,6 @@ public final class RowIds {
     return formerId.isEmpty() ? id : id + BEFORE_FORMER + BEFORE_FORMER_END + formerId;
   }
 
-  public static String asUndated(String id) {
-    return id + BEFORE_FORMER + UNDATED;
-  }
-
   public static String asOnlyKept(String id) {
     return id + BEFORE_FORMER + ONLY_KEPT;
   }
@@ -183,10 +178,7 @@ public final class RowIds {
 
   /** An event's own id and its former ones. */
   public static List<String> namesIn(String id) {
-    return WORDS
-        .splitToStream(id)
-        .filter(word -> !word.equals(UNDATED) && !word.startsWith(BEFORE_FORMER_END))
-        .toList();
+    return WORDS.splitToStream(id).filter(word -> !word.startsWith(BEFORE_FORMER_END)).toList();
   }
 
   /** Without its former ids. */

@@ -31,10 +31,8 @@ public final class StoredIds {
    * @param resource what the ids of its resource's events begin with; empty for a table's row
    * @param former the stored ids that earlier releases gave it, where they differ
    * @param formerEnd the id that the first release gave the event at this span's end, or empty
-   * @param isUndated whether it takes its date from the patient's other rows
    */
-  public record Ids(
-      String stored, String resource, List<String> former, String formerEnd, boolean isUndated) {
+  public record Ids(String stored, String resource, List<String> former, String formerEnd) {
     public Stream<String> all() {
       return Stream.concat(Stream.of(stored), former.stream());
     }
@@ -95,21 +93,19 @@ public final class StoredIds {
     String stored = ofResource ? hash + rowId.substring(hashed + 1, end) : hash;
     String resource = ofResource ? hash : "";
     if (space < 0) {
-      return new Ids(stored, resource, List.of(), "", false);
+      return new Ids(stored, resource, List.of(), "");
     }
     List<String> former = new ArrayList<>();
     String formerEnd = "";
-    boolean isUndated = false;
+
     for (String word : RowIds.WORDS.split(rowId.substring(space + 1))) {
-      if (word.equals(RowIds.UNDATED)) {
-        isUndated = true;
-      } else if (word.startsWith(RowIds.BEFORE_FORMER_END)) {
+      if (word.startsWith(RowIds.BEFORE_FORMER_END)) {
         formerEnd = word.substring(RowIds.BEFORE_FORMER_END.length());
       } else if (!word.equals(RowIds.ONLY_KEPT)) {
         former.add(formerId(word));
       }
     }
-    return new Ids(stored, resource, former, formerEnd, isUndated);
+    return new Ids(stored, resource, former, formerEnd);
   }
 
   private String formerId(String word) {

@@ -58,7 +58,7 @@ final class OmopFolder {
     var notation = new Notation(ZoneId.of(zone), null, null, UTF_8);
     intake =
         TwoReadings.of(
-            IntStream.range(0, 7).mapToObj(this::site).map(Imported::withoutNeeds).toList(),
+            IntStream.range(0, 7).mapToObj(this::site).map(Imported::withoutNotices).toList(),
             Terms.USUAL,
             each -> {
               prepare.accept(each);

@@ -53,7 +53,7 @@ final class DataSetEvents {
       takeListed(sent.patient());
     } else if (claim != null) {
       Optional.ofNullable(shared.legacy()).ifPresent(rows -> rows.take(claim, sent, batch.finder));
-    } else if (!isOfDeltas(sent)) {
+    } else {
       takeEvent(place, sent);
     }
   }
@@ -102,11 +102,6 @@ final class DataSetEvents {
     if (request.isOfSomePatients()) {
       findings.replaced.noteListed(patient, shared.patients().numberOf(patient));
     }
-  }
-
-  /** A notice, a need, a memo or a withdrawal. */
-  private static boolean isOfDeltas(Event sent) {
-    return sent.deleted() ? !sent.id().startsWith("c") : sent.id().length() == 1;
   }
 
   /** Takes the events that {@link #take} has put off. */

@@ -164,9 +164,7 @@ final class VisitNumbers implements Closeable {
   }
 
   private static boolean namesVisit(Event sent) {
-    return !sent.details().visit().isEmpty()
-        && LegacyClaim.of(sent) == null
-        && sent.id().length() > 1;
+    return !sent.details().visit().isEmpty() && LegacyClaim.of(sent) == null;
   }
 
   private void noteOwn(Visit visit, Event row) {

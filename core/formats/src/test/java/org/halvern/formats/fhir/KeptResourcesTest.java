@@ -31,7 +31,7 @@ class KeptResourcesTest {
   @TempDir Path folder;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 8));
+    return IntStream.range(0, Integer.getInteger("seeds", 30));
   }
 
   @ParameterizedTest

@@ -178,7 +178,7 @@ public final class Intake {
   }
 
   /** The action runs on a thread of its own, once all rows are read. */
-  void whileSettling(Reading action) {
+  public void whileSettling(Reading action) {
     whileSettling = action;
   }
 

@@ -52,6 +52,10 @@ record Copy(long number, long updated, long exported, boolean isDeletion, boolea
         .result();
   }
 
+  Copy withoutExport() {
+    return new Copy(number, updated, NO_TIME, isDeletion, isSubsetted);
+  }
+
   boolean hasHigherNumberThan(Copy other) {
     return compare(number, other.number) > 0;
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * export's own, those that it passes on are a whole export of the patients whom the load touches.
  */
 final class KeptResources implements AutoCloseable {
+  private static final int BATCH_BYTES = 1 << 17;
   private static final String LOADS = "loads";
   private static final String SERVER = "server";
   private static final String HISTORY = "resources of history";
@@ -43,6 +44,13 @@ final class KeptResources implements AutoCloseable {
   private final SignsOfDelta signs;
   private final Reach reach;
   private final Overlay overlay;
+
+  /** Has a thread of its own, since the one that takes the export's rows is the busiest. */
+  private final Pipeline<List<Staged>> staging =
+      new Pipeline<>("stage", 8L * BATCH_BYTES, this::stageAll);
+
+  private List<Staged> batch = new ArrayList<>();
+  private int batchBytes;
 
   /** Null for all. */
   private @Nullable Set<String> owners = Set.of();
@@ -104,8 +112,31 @@ final class KeptResources implements AutoCloseable {
 
   record Staged(String owner, KeptRow row) {}
 
+  /** For one thread at a time. */
   void stage(Staged resource) throws IOException {
-    store.stage(resource.owner, new StagedRow(0, 0, resource.row));
+    batch.add(resource);
+    batchBytes += resource.row.body().length;
+    if (batchBytes >= BATCH_BYTES) {
+      passBatch();
+    }
+  }
+
+  private void passBatch() throws IOException {
+    List<Staged> full = batch;
+    staging.add(batchBytes, () -> full);
+    batch = new ArrayList<>();
+    batchBytes = 0;
+  }
+
+  private void stageAll(List<Staged> resources) throws IOException {
+    for (Staged resource : resources) {
+      store.stage(resource.owner, new StagedRow(0, 0, resource.row));
+    }
+  }
+
+  private void finishStaging() throws IOException {
+    passBatch();
+    staging.finish();
   }
 
   /** Whether the load may take the place of a whole copy that only a site has. */
@@ -115,14 +146,18 @@ final class KeptResources implements AutoCloseable {
 
   /** Ends a first load's staging. */
   void keepAll(String server, boolean hasHistory) throws IOException {
+    finishStaging();
     var history = new AtomicLong();
-    store.forEachStaged(
-        (owner, staged) -> {
-          List<KeptRow> rows = Lists.transform(staged, StagedRow::row);
-          history.addAndGet(rows.stream().map(KeptCopy::new).filter(Overlay::isHistory).count());
-          store.keep(owner, rows);
+    intake.whileSettling(
+        () -> {
+          store.forEachStaged(
+              (owner, staged) -> {
+                List<KeptRow> rows = Lists.transform(staged, StagedRow::row);
+                history.addAndGet(KeptCopy.among(rows).stream().filter(Overlay::isHistory).count());
+                store.keep(owner, rows);
+              });
+          note(server, history.get(), hasHistory);
         });
-    note(server, history.get(), hasHistory);
   }
 
   /**
@@ -133,6 +168,7 @@ final class KeptResources implements AutoCloseable {
   boolean layOver(String server) throws IOException {
     String formerServer = ownServer();
     boolean addsToEarlier = addsToEarlier();
+    finishStaging();
     overlay.run();
     succession.stops().forEach(intake.declared()::stop);
     signs.found().forEach(intake.declared()::error);
@@ -152,7 +188,7 @@ final class KeptResources implements AutoCloseable {
     if (!store.sendsAll()) {
       owners = reach.owners();
       for (String owner : owners) {
-        if (Names.isPatient(owner)) {
+        if (Ties.isPatient(owner)) {
           intake.list(owner);
         }
       }
@@ -215,6 +251,7 @@ final class KeptResources implements AutoCloseable {
 
   @Override
   public void close() {
+    staging.close();
     overlay.close();
   }
 

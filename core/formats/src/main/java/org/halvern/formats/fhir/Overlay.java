@@ -106,7 +106,7 @@ final class Overlay implements AutoCloseable {
 
   /** Whether the load has given or taken away a Patient or Medication that the copy names. */
   boolean bearsOn(KeptCopy kept) {
-    return kept.names().stream().map(Names::counterpart).anyMatch(changedOffers::contains);
+    return kept.names().stream().map(Ties::counterpart).anyMatch(changedOffers::contains);
   }
 
   Subjects subjects() {
@@ -203,7 +203,7 @@ final class Overlay implements AutoCloseable {
   private void noteNew(String owner, KeptCopy sent) {
     if (!cleared.isEmpty()) {
       signs.noteWritten(sent, /* isNew= */ true);
-    } else if (!store.sendsAll() && Names.isHelper(owner)) {
+    } else if (!store.sendsAll() && Ties.isHelper(owner)) {
       reach.noteChanged(owner, sent);
     }
     if (sent.type().equals("Patient") && !store.isAfresh()) {
@@ -215,7 +215,7 @@ final class Overlay implements AutoCloseable {
   private void noteOffers(String type, List<String> before, List<String> after) {
     if (!store.isAfresh() && (type.equals("Patient") || type.equals("Medication"))) {
       Sets.symmetricDifference(Set.copyOf(before), Set.copyOf(after)).stream()
-          .filter(Names::isOffered)
+          .filter(Ties::isOffered)
           .forEach(changedOffers::add);
     }
   }

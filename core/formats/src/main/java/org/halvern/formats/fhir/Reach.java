@@ -10,7 +10,7 @@ import org.halvern.formats.kept.Marks;
 import org.halvern.formats.kept.RowStore;
 
 /**
- * Finds the owners whose resources a delta must read again, by following {@link Names}. A patient
+ * Finds the owners whose resources a delta must read again, by following {@link Ties}. A patient
  * who is reached brings all with whom they share a name. A helper brings its users only if it has
  * changed, or uses one that has.
  */
@@ -49,7 +49,7 @@ final class Reach {
 
   /** The load has a resource of this owner, be it changed or not. */
   synchronized void meet(String owner) {
-    if (!Names.isHelper(owner)) {
+    if (!Ties.isHelper(owner)) {
       touch(owner);
     } else if (all.add(owner)) {
       unread.add(owner);
@@ -88,7 +88,7 @@ final class Reach {
   private void read(String owner) throws IOException {
     boolean isTouched = touched.contains(owner);
     if (!RowStore.isShared(owner)) {
-      follow(Names.offeredBy(owner), isTouched);
+      follow(Ties.offeredBy(owner), isTouched);
     }
     for (KeptRow row : store.rowsOf(owner)) {
       row.refers().forEach(name -> follow(name, isTouched));
@@ -96,12 +96,12 @@ final class Reach {
   }
 
   private void follow(String name, boolean isTouched) {
-    if (!Names.patientIn(name).isEmpty()) {
-      touch(Names.patientIn(name));
-    } else if (!Names.isOffered(name)) {
-      offers.add(Names.counterpart(name));
+    if (!Ties.patientIn(name).isEmpty()) {
+      touch(Ties.patientIn(name));
+    } else if (!Ties.isOffered(name)) {
+      offers.add(Ties.counterpart(name));
     } else if (isTouched) {
-      users.add(Names.counterpart(name));
+      users.add(Ties.counterpart(name));
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.halvern.formats.source.ResourceVersion.NO_TIME;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.List;
@@ -76,11 +77,12 @@ final class SignsOfDelta {
     long last = times.newest(type) == NO_TIME ? lastUpdated.get(type) : times.newest(type);
     long later = 0;
     long old = unchanged.count(type);
-    for (var day : written.getOrDefault(type, ConcurrentHashMultiset.create()).entrySet()) {
-      if (day.getElement() >= Math.floorDiv(last, DAY)) {
-        later += day.getCount();
+    Multiset<Long> days = written.getOrDefault(type, ImmutableMultiset.of());
+    for (long day : days.elementSet()) {
+      if (day >= Math.floorDiv(last, DAY)) {
+        later += days.count(day);
       } else {
-        old += day.getCount();
+        old += days.count(day);
       }
     }
     return last == NO_TIME || old >= Math.min(later, lost.count(type))

@@ -30,11 +30,7 @@ final class Succession {
     Copy before = kept.copy();
     int order = now.orderAgainst(before);
     if (before.isFullerThan(now)) {
-      boolean isLater =
-          now.hasHigherNumberThan(before)
-              || (now.number() != before.number() || now.number() == 0)
-                  && before.updated() != NO_TIME
-                  && now.updated() > before.updated();
+      boolean isLater = now.withoutExport().orderAgainst(before) > 0;
       if (isLater && !kept.isStub()) {
         stops.add(
             ("An earlier load had a whole %s of which this export has a later version that is marked"

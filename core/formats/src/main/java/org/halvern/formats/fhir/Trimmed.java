@@ -7,15 +7,18 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.TextResults;
+import org.halvern.formats.fhir.ElementRule.Kind;
 
 /**
  * A resource without what names or describes a person. It gives the same events as the whole one.
@@ -23,7 +26,7 @@ import org.halvern.formats.dataset.TextResults;
  *
  * @param isStub whether it gives no event and explains no other resource, so that only its version
  *     is kept
- * @param names see {@link Names}
+ * @param names see {@link Ties}
  */
 @SuppressWarnings("ArrayRecordComponent") // Handed over, and never compared.
 record Trimmed(
@@ -36,49 +39,8 @@ record Trimmed(
   private static final String DECIMAL_MARK = "(decimals)";
   private static final JsonFactory JSON = new ObjectMapper().getFactory();
 
-  /** Names, places, attachments and prose, wherever they stand. */
-  private static final Set<String> DROPPED =
-      Set.of(
-          "address",
-          "alias",
-          "comment",
-          "conclusion",
-          "contact",
-          "content",
-          "description",
-          "lotNumber",
-          "name",
-          "note",
-          "participant",
-          "patientInstruction",
-          "photo",
-          "position",
-          "presentedForm",
-          "security",
-          "source",
-          "profile",
-          "telecom",
-          "valueAttachment",
-          "valueSampledData");
-
-  /** The elements whose text is read as a result or its range. Elsewhere it is prose. */
-  private static final Set<String> WITH_TEXT =
-      Set.of("valueCodeableConcept", "conclusionCode", "referenceRange");
-
-  /** References that are followed by the hash of an identifier, if they have no id. */
-  private static final Set<String> FOLLOWED =
-      Set.of(
-          "subject",
-          "patient",
-          "focus",
-          "other",
-          "location",
-          "medicationReference",
-          "itemReference");
-
-  /** Likewise, but an event shows the identifier itself if no resource has it. */
-  private static final Set<String> SHOWN =
-      Set.of("context", "encounter", "partOf", "serviceProvider");
+  private static final ThreadLocal<ByteArrayBuilder> BUFFER =
+      ThreadLocal.withInitial(() -> new ByteArrayBuilder(1 << 12));
 
   /** Stands for prose in a result: too long to be read as an answer, as the prose was. */
   private static final String REMARK = "-".repeat(TextResults.MAX_ANSWER_CHARS + 1);
@@ -93,7 +55,8 @@ record Trimmed(
             || !(Resources.holdsEvents(type)
                 || References.KEPT.containsKey(type)
                 || !Resources.partsOf(resource).isEmpty());
-    var bytes = new ByteArrayBuilder();
+    ByteArrayBuilder bytes = BUFFER.get();
+    bytes.reset();
     try (JsonGenerator out = JSON.createGenerator(bytes)) {
       out.writeStartObject();
       if (!isStub) {
@@ -107,7 +70,7 @@ record Trimmed(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    var names = new Names(resource);
+    var names = new Ties(resource);
     return new Trimmed(
         type,
         Elements.id(resource),
@@ -161,7 +124,7 @@ record Trimmed(
         }
         out.writeEndArray();
       } else if (name.equals("resourceType") || Resources.reads(type, name)) {
-        writeElement("", name, element.getValue(), out);
+        writeElement(ElementRule.of(""), ElementRule.of(name), element.getValue(), out);
       }
     }
   }
@@ -199,56 +162,42 @@ record Trimmed(
     out.writeEndObject();
   }
 
-  private static void writeElement(String parent, String name, JsonNode value, JsonGenerator out)
+  private static void writeElement(
+      ElementRule parent, ElementRule element, JsonNode value, JsonGenerator out)
       throws IOException {
-    if (isDropped(parent, name, value)) {
+    if (!element.isKept(parent, value)) {
       return;
     }
-    out.writeFieldName(name);
-    boolean isWords = name.equals("valueString") || name.equals("text");
-    if (isWords && !parent.equals("referenceRange") && text(value).length() >= REMARK.length()) {
+    out.writeFieldName(element.name());
+    if (element.isRemark(parent, value)) {
       out.writeString(REMARK);
-    } else if (name.equals("modifierExtension")) {
+    } else if (element.kind() == Kind.MODIFIER) {
       out.writeRawValue(value.isEmpty() ? "[]" : "[{}]");
     } else {
-      write(name, value, out);
+      write(element, value, out);
     }
   }
 
-  private static boolean isDropped(String parent, String name, JsonNode value) {
-    return switch (name) {
-      case "text" -> !WITH_TEXT.contains(parent);
-      case "display" -> !parent.equals("class");
-      case "extension" -> !parent.equals("_birthDate");
-      case "identifier" -> true;
-      case "reference" -> text(value).contains("?");
-      case "valueString" -> parent.equals("extension");
-      default ->
-          DROPPED.contains(name)
-              || name.endsWith("Identifier")
-              || (parent.equals("extension") && !name.equals("url") && !name.endsWith("DateTime"))
-              || (name.endsWith("String") && !Elements.isDate(value));
-    };
-  }
-
-  private static void write(String name, JsonNode value, JsonGenerator out) throws IOException {
-    if (value.isTextual()) {
-      out.writeString(value.textValue());
-    } else if (value.isArray()) {
+  private static void write(ElementRule element, JsonNode value, JsonGenerator out)
+      throws IOException {
+    if (value instanceof TextNode text) {
+      out.writeString(text.textValue());
+    } else if (value instanceof ArrayNode items) {
       out.writeStartArray();
-      for (JsonNode item : value) {
-        write(name, item, out);
+      for (JsonNode item : items) {
+        write(element, item, out);
       }
       out.writeEndArray();
-    } else if (value.isObject()) {
+    } else if (value instanceof ObjectNode object) {
       out.writeStartObject();
+      boolean isShown = element.kind() == Kind.SHOWN;
       FhirReference named =
-          FOLLOWED.contains(name) || SHOWN.contains(name) ? FhirReference.of(value) : null;
+          isShown || element.kind() == Kind.FOLLOWED ? FhirReference.of(object) : null;
       if (named != null && named.id().isEmpty() && !named.isAbsent()) {
-        writeByIdentifier(named, value, SHOWN.contains(name), out);
+        writeByIdentifier(named, object, isShown, out);
       } else {
-        for (Map.Entry<String, JsonNode> element : value.properties()) {
-          writeElement(name, element.getKey(), element.getValue(), out);
+        for (Map.Entry<String, JsonNode> inner : object.properties()) {
+          writeElement(element, ElementRule.of(inner.getKey()), inner.getValue(), out);
         }
       }
       out.writeEndObject();

@@ -98,10 +98,13 @@ class KeptResourcesTest {
 
   @Test
   void aSubjectThatNoEventCouldHaveIsNotListed() throws IOException {
-    String claim = "{'resourceType':'Claim','id':'%s','patient':{'reference':'Patient/%s'}}";
     var source = new LoadedSource(folder);
     source.load(Mode.UNSAID, PATIENT.formatted("p", ""));
-    source.load(Mode.UNSAID, claim.formatted("2", "x".repeat(2000)), PATIENT.formatted("q", ""));
+    source.load(
+        Mode.UNSAID,
+        "{'resourceType':'Claim','id':'1','patient':{'reference':'Patient/%s'}}"
+            .formatted("x".repeat(2000)),
+        PATIENT.formatted("q", ""));
     assertThat(source.listed()).containsExactly("q");
   }
 

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventTimes;
@@ -109,16 +111,16 @@ final class LoadedSource {
 
   /** All that is kept. */
   String keptText() throws IOException {
-    var text = new StringBuffer();
+    Queue<String> text = new ConcurrentLinkedQueue<>();
     try (SourceFolder folder = SourceFolder.lock(root.resolve("kept"), () -> {});
         RowStore rows = folder.open(change)) {
       rows.forEachOwner(
           owner -> {
             for (KeptRow row : rows.rowsOf(owner)) {
-              text.append(owner + row.key() + row.refers() + new String(row.body(), UTF_8));
+              text.add(owner + row.key() + row.refers() + new String(row.body(), UTF_8));
             }
           });
     }
-    return text.toString();
+    return String.join("\n", text);
   }
 }

@@ -14,7 +14,7 @@ import org.halvern.formats.table.CellText;
  * <em>offers</em> the names by which others may look it up, and <em>uses</em> those that it looks
  * up. Every look-up in {@link Patients} and {@link References} has its name here.
  */
-final class Names {
+final class Ties {
   private static final String OFFERED = "+";
   private static final String USED = "-";
   private static final String RECORD = "Patient/";
@@ -28,7 +28,7 @@ final class Names {
   private final JsonNode resource;
   private String owner = "";
 
-  Names(JsonNode resource) {
+  Ties(JsonNode resource) {
     this.resource = resource;
     String type = Elements.type(resource);
     String id = Elements.id(resource);

@@ -40,7 +40,7 @@ class RetractedByLastReleaseTest {
   /** An Encounter with no class, which is now part of another's stay, had its type retracted. */
   @Test
   void aVisitThatLosesItsFirstEventKeepsItsRetraction() {
-    load("a", input("joined"), "joined").succeeded();
+    load("a", input("joined"), "joined", "--replace").succeeded();
     load("a", input("joined"), "joined").succeeded();
 
     assertThat(members("\"http://terminology.hl7.org/CodeSystem/v3-ActCode:IMP\""))
@@ -50,7 +50,7 @@ class RetractedByLastReleaseTest {
   /** An Encounter with no class, which is now a stay, had its last code retracted. */
   @Test
   void aVisitThatBecomesAStayNeedsNoConfirmation() {
-    load("a", input("stay"), "stay").succeeded();
+    load("a", input("stay"), "stay", "--replace").succeeded();
     load("a", input("stay"), "stay").succeeded();
 
     assertThat(members("\"ADT:stay\" AND \"ADT:discharge\"")).contains("stay");
@@ -60,7 +60,7 @@ class RetractedByLastReleaseTest {
   /** A visit that now joins another's stay had one code retracted under each release. */
   @Test
   void retractionsOfBothReleasesStandInOneResource() {
-    load("c", input("twice"), "twice", "--yes").succeeded();
+    load("c", input("twice"), "twice", "--replace", "--yes").succeeded();
     load("c", input("twice"), "twice").succeeded();
 
     assertThat(members("\"SNOMED:21\" OR \"SNOMED:22\"")).isEmpty();
@@ -72,7 +72,7 @@ class RetractedByLastReleaseTest {
    */
   @Test
   void aDischargeThatMovesToAnEarlierVisitStaysRetracted() {
-    load("a", input("earlier"), "earlier").succeeded();
+    load("a", input("earlier"), "earlier", "--replace").succeeded();
     load("a", input("earlier"), "earlier").succeeded();
 
     assertThat(members("\"ADT:stay\" OR \"ADT:discharge\"")).doesNotContain("earlier");

@@ -146,6 +146,24 @@ final class ListedPatientsTest {
     assertThat(sites.with(Codes.DISCHARGE)).containsExactly("p1 1970-01-10");
   }
 
+  /** As after the loss of the kept rows. */
+  @Test
+  void withNoFormerIdAMovedDischargeStopsTheLoad() {
+    addEncounters(
+        ofAll(0, 1), joint("first", 0, Codes.DISCHARGE, 9), joint("other", 0, Codes.DISCHARGE, 20));
+    sites.events().stream()
+        .filter(event -> event.time() == 9 * Times.SECONDS_PER_DAY)
+        .forEach(event -> sites.write("a", retraction(event)));
+    Event changed = joint("other", 0, Codes.DISCHARGE, 21);
+
+    assertThatThrownBy(
+            () -> addEncounters(ofAll(1, 2), joint("second", 0, Codes.DISCHARGE, 9), changed))
+        .hasMessageContaining("may be the same one");
+    addEncounters(ofAll(1, 2), changed);
+    addEncounters(ofAll(2, 3), changed, joint("later", 0, Codes.DISCHARGE, 30));
+    assertThat(sites.events()).hasSize(2);
+  }
+
   @Test
   void anOrderOfAnEarlierReleaseIsRefusedByItsVersion() {
     byte[] order = "{\"kind\":\"TABLES\",\"mode\":\"ADD\",\"exportedAt\":0}".getBytes(UTF_8);

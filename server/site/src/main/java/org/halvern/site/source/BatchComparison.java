@@ -155,6 +155,7 @@ final class BatchComparison {
     }
     if (found.isEmpty()) {
       add(request.holdsRows() ? asCorrection(event) : event);
+      shared.changedRows.noteNew(event);
     } else if (!isOwn(found.get())) {
       compareByRevision(event, found.get().event());
     } else if (found.get().event().equals(event)) {
@@ -163,6 +164,9 @@ final class BatchComparison {
 
       shared.overtaken.add(found.get());
       add(event);
+      if (!found.get().event().code().equals(event.code())) {
+        shared.changedRows.noteNew(event);
+      }
     } else {
       compareByRevision(event, found.get().event());
     }
@@ -272,7 +276,6 @@ final class BatchComparison {
     if (!event.deleted() && request.replacesLegacy()) {
       findings.newBySystem.addTo(LegacyEvents.systemOf(event.code()), 1);
     }
-    shared.changedRows.noteNew(event);
   }
 
   Event asStored(Event sent, String id) {

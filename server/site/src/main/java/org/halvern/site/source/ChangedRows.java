@@ -26,7 +26,8 @@ import org.halvern.storage.NewestRows;
 
 /**
  * Stops a load that may hold a corrected row in a changed form. A table's row gets a new id when it
- * changes, so it would stand beside its correction, or undo its retraction.
+ * changes, so it would stand beside its correction, or undo its retraction. So does a discharge
+ * that moves to another Encounter, if no kept rows tell its former id.
  */
 final class ChangedRows {
   private final LoadRequest request;
@@ -78,9 +79,7 @@ final class ChangedRows {
     ofNewEvents =
         new Suspects(
             request.site(),
-            isOfResources()
-                ? List.of()
-                : Stream.concat(corrected.keySet().stream(), elsewhere.stream()).toList());
+            Stream.concat(corrected.keySet().stream(), elsewhere.stream()).toList());
     ofNewRows =
         new Suspects(
             request.site(),
@@ -204,7 +203,8 @@ final class ChangedRows {
     old.removeIf(row -> corrections.wasMet(row.id()));
     corrected.forEach(
         (row, original) -> {
-          if (!isOfResources() && (ofNewEvents.hasAnyFor(row) || !ofAnySource.contains(row.id()))) {
+          if (!row.keys().isEmpty()
+              && (ofNewEvents.hasAnyFor(row) || !ofAnySource.contains(row.id()))) {
             corrections.note(original.asLeft());
           }
         });

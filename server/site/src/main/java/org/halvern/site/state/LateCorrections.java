@@ -102,20 +102,28 @@ public final class LateCorrections {
   public Doubts doubtsOf(String site, List<LeftRow> rows) {
     var suspects = new Suspects(site, rows);
     Set<String> patients = suspects.patients();
-    bulk.forEachLiveEvent(
-        store.patients(),
-        name -> patients.contains(Original.digestOf(name)),
-        event -> {
-          if (Original.isDue(event)) {
-            suspects.noteNew(event);
-          }
-        });
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder finder = stored.new Finder()) {
+      bulk.forEachLiveEvent(
+          store.patients(),
+          name -> patients.contains(Original.digestOf(name)),
+          event -> {
+            // One that only changes in its place is not new.
+            if (Original.isDue(event)
+                && finder
+                    .find(event.id())
+                    .filter(old -> old.event().code().equals(event.code()))
+                    .isEmpty()) {
+              suspects.noteNew(event);
+            }
+          });
+    }
     Predicate<LeftRow> isRepeated =
         change.hasExports()
             ? row -> suspects.hasAnyFor(row) || bulk.hasLive(firstOfResource(row.id()))
             : row -> bulk.hasLive(row.id());
     return new Doubts(
-        change.hasExports() ? List.of() : suspects.stopsFor(rows),
+        suspects.stopsFor(rows),
         rows.stream()
             .filter(row -> !row.site().equals(site) && CorrectedIds.mayBeOfDataSet(row.id()))
             .filter(isRepeated)

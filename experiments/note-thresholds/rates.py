@@ -27,6 +27,7 @@ SILENT = {
             ", a tenth, 10 patients": f"AND later * 10 < last{months} / least(span, {months}) * gap AND patients >= 10",
         }.items()
     },
+    "last 6, a tenth, 20 patient-months seen": "last6 / least(span, 6) * gap >= 20 AND visits6 >= 20 AND later * 10 < last6 / least(span, 6) * gap",
     "last 6, a tenth, patient-months": "least(visits6, visits6 / least(span, 6) * gap) >= 20 AND later * 10 < last6 / least(span, 6) * gap",
 }
 LACKING = {

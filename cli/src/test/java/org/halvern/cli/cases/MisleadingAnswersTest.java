@@ -43,6 +43,11 @@ class MisleadingAnswersTest {
       monthly(site, "STRAY", PATIENTS, 1, odd ? 6 : 12);
       monthly(site, "ONE_MONTH_LATE", PATIENTS, 1, odd ? 11 : 12);
       monthly(site, "TEN_PATIENTS", 10, 1, odd ? 6 : 12);
+      for (int day = 10; day < 20; day++) {
+        for (int month = 1; month <= (odd ? 6 : 12); month++) {
+          add(site, 3, "THREE_PATIENTS,2024-%02d-%d,,,,".formatted(month, day));
+        }
+      }
       monthly(site, "LAB:old", PATIENTS, 1, odd ? 6 : 12);
       monthly(site, "LAB:new", odd ? PATIENTS : 0, 7, 12);
       for (int code = 0; code < CODES; code++) {
@@ -162,8 +167,8 @@ class MisleadingAnswersTest {
   }
 
   @Test
-  void aFeedThatIsLateOrFadesOrIsRecodedIsNotSilent() {
-    for (String code : List.of("VISIT", "ONE_MONTH_LATE", "FADES", "LAB:*")) {
+  void aFeedThatIsLateOrFadesOrIsRecodedOrIsOfAFewIsNotSilent() {
+    for (String code : List.of("VISIT", "ONE_MONTH_LATE", "FADES", "LAB:*", "THREE_PATIENTS")) {
       assertThat(both(without(code))).as(code).containsOnly("");
     }
   }

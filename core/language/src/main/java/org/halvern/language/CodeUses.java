@@ -1,6 +1,9 @@
 package org.halvern.language;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -28,8 +31,11 @@ public record CodeUses(
   /** A huge query is not searched to its end. */
   private static final int MOST_CODES = 20_000;
 
+  /** A longer list is judged as one code, as an UNDER is. */
+  private static final int LONGEST_LIST = 100;
+
   /**
-   * A code, a prefix or an UNDER.
+   * A code, a prefix, an UNDER or a long list.
    *
    * @param name as a sentence gives it
    * @param stored all that it stands for
@@ -51,15 +57,23 @@ public record CodeUses(
     for (Selector selector : Selectors.of(written)) {
       Selector codes = bare.of(selector);
       if (count < MOST_CODES && seen.add(codes)) {
-        List<Code> named = new ArrayList<>();
-        for (Selector part : Selectors.namedIn(codes)) {
-          Selector stored = readings.get(part);
-          if (stored != null) {
-            named.add(new Code(nameOf(part), stored));
-          }
-        }
+        List<Selector> parts =
+            Selectors.namedIn(codes).stream().filter(readings::containsKey).toList();
+        List<Selector> stored =
+            parts.stream().map(part -> requireNonNull(readings.get(part))).toList();
+        List<Code> named =
+            parts.size() > LONGEST_LIST
+                ? List.of(
+                    new Code(
+                        "the list of %d codes from %s to %s"
+                            .formatted(
+                                parts.size(), nameOf(parts.getFirst()), nameOf(parts.getLast())),
+                        new Selector.AnyOf(stored)))
+                : Streams.zip(
+                        parts.stream(), stored.stream(), (part, all) -> new Code(nameOf(part), all))
+                    .toList();
         selectors.add(named);
-        count += named.size();
+        count += parts.size();
         if (missed.contains(codes)) {
           named.forEach(code -> missedCodes.putIfAbsent(code.name, code));
         }

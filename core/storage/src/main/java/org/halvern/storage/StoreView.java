@@ -19,7 +19,6 @@ import org.halvern.storage.read.CodeRange;
 import org.halvern.storage.read.CommonSeries;
 import org.halvern.storage.read.EventFilter;
 import org.halvern.storage.read.EventHash;
-import org.halvern.storage.read.EventsByCode;
 import org.halvern.storage.read.ReadCache;
 import org.halvern.storage.read.SegmentView;
 import org.halvern.storage.read.StoreSelection;
@@ -108,14 +107,9 @@ public final class StoreView implements Timelines, AutoCloseable {
     return new CommonSeries(layers, filterOf(selector), threshold).units();
   }
 
-  /** Passes on each code that has a live event, once. */
-  public void forEachCode(Consumer<CodeUsage> action) {
-    new CodeListing(layers.segments, layers.tails).forEach(action);
-  }
-
   /** Reads every live event, so it is for work in the background. */
-  public void visitEventsByCode(CodeVisitor visitor) {
-    new EventsByCode(visitor).visit(layers);
+  public void forEachCode(CodeVisitor visitor) {
+    new CodeListing(layers.segments, layers.tails, visitor).visitAll();
   }
 
   /** The same instance for every view of one store. */

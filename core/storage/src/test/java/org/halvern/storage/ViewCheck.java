@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,10 +58,7 @@ final class ViewCheck {
                 .filter(time -> time <= now)
                 .max()
                 .orElse(-Times.FOREVER));
-    checkEventsByCode(view, live);
-    Map<String, Long> patientsByCode = new LinkedHashMap<>();
-    view.forEachCode(
-        usage -> assertThat(patientsByCode.put(usage.code(), usage.patients())).isNull());
+    Map<String, Long> patientsByCode = checkEventsByCode(view, live);
     assertThat(patientsByCode.keySet()).hasSameElementsAs(live.stream().map(Event::code).toList());
     patientsByCode.forEach(
         (code, listed) -> {
@@ -84,11 +80,12 @@ final class ViewCheck {
     }
   }
 
-  private static void checkEventsByCode(StoreView view, List<Event> live) {
+  /** Returns the patients that it lists for each code. */
+  private static Map<String, Long> checkEventsByCode(StoreView view, List<Event> live) {
     List<String> visited = new ArrayList<>();
-    Set<String> codes = new HashSet<>();
+    Map<String, Long> patientsByCode = new LinkedHashMap<>();
     List<String> ofCode = new ArrayList<>();
-    view.visitEventsByCode(
+    view.forEachCode(
         new CodeVisitor() {
           @Override
           public void event(int patient, long time) {
@@ -96,9 +93,9 @@ final class ViewCheck {
           }
 
           @Override
-          public void endCode(String code) {
-            assertThat(codes.add(code)).isTrue();
-            ofCode.forEach(event -> visited.add(event + code));
+          public void endCode(CodeUsage usage) {
+            assertThat(patientsByCode.put(usage.code(), usage.patients())).isNull();
+            ofCode.forEach(event -> visited.add(event + usage.code()));
             ofCode.clear();
           }
         });
@@ -108,6 +105,7 @@ final class ViewCheck {
                 .map(event -> event.patient() + " " + event.time() + " " + event.code())
                 .sorted()
                 .toList());
+    return patientsByCode;
   }
 
   private static void checkCommon(

@@ -1,31 +1,31 @@
 package org.halvern.storage.read;
 
+import com.carrotsearch.hppc.IntHashSet;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.halvern.storage.CodeUsage;
+import org.halvern.storage.CodeVisitor;
+import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.segment.SeriesTable;
+import org.halvern.storage.state.Tail;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a view's codes by merging its sorted series, so that it holds one code at a time. */
+/**
+ * Lists a view's codes and their events by merging its sorted series, so that it holds one code at
+ * a time.
+ */
 public final class CodeListing {
   /** The rows of one code and unit in one segment, or in the tails. */
-  private record Part(Key key, long events, long patients, LivePatients live) {}
-
-  /** Adds patients with a live row, until the set has enough. */
-  private interface LivePatients {
-    void addTo(Set<Integer> patients);
-  }
+  private record Part(Key key, long events, long patients, Consumer<Tally> readLive) {}
 
   record Key(String code, String unit) implements Comparable<Key> {
     /** The order of a segment's series. */
@@ -46,10 +46,14 @@ public final class CodeListing {
     }
   }
 
+  private final CodeVisitor visitor;
+  private final int[] patients = new int[PackedColumn.BLOCK];
+  private final int[] moments = new int[PackedColumn.BLOCK];
   private final Iterator<Part> parts;
   private @Nullable Part next;
 
-  public CodeListing(List<SegmentView> segments, List<TailView> tails) {
+  public CodeListing(List<SegmentView> segments, List<TailView> tails, CodeVisitor visitor) {
+    this.visitor = visitor;
     List<Iterator<Part>> sources = new ArrayList<>(List.of(partsOf(tails)));
     for (SegmentView view : segments) {
       sources.add(
@@ -63,11 +67,11 @@ public final class CodeListing {
   }
 
   /** Passes on each code that has a live event, once. */
-  public void forEach(Consumer<CodeUsage> action) {
+  public void visitAll() {
     while (next != null) {
       CodeUsage usage = nextCode(next.key.code);
       if (usage.patients() > 0) {
-        action.accept(usage);
+        visitor.endCode(usage);
       }
     }
   }
@@ -83,7 +87,7 @@ public final class CodeListing {
         next = Iterators.getNext(parts, null);
       }
       if (ofUnit.patients() > 0) {
-        ofCode.add(new Part(key, ofUnit.events, ofUnit.patients(), ofUnit::copyTo));
+        ofCode.add(ofUnit);
         keepIfCommon(units, key.unit, ofUnit.patients());
       }
     }
@@ -99,65 +103,85 @@ public final class CodeListing {
     }
   }
 
-  private static Part part(SegmentView view, int series) {
+  private Part part(SegmentView view, int series) {
     SeriesTable table = view.segment.series;
     int from = table.firstRow(series);
     int to = table.firstRow(series + 1);
-    LivePatients live =
-        found -> view.addPatients(series, EventFilter.Constant.ALL, found, CodeUsage.EXACT_BELOW);
     return new Part(
         new Key(table.codes.get(series), table.unit(series)),
         to - from,
         table.patients(series),
-        live);
+        tally -> read(view, from, to, tally));
   }
 
-  private static Iterator<Part> partsOf(List<TailView> tails) {
-    Map<Key, List<Integer>> patientsOfRows = new TreeMap<>();
+  private void read(SegmentView view, int from, int to, Tally tally) {
+    for (int block = SegmentView.firstBlock(from);
+        block < SegmentView.endBlock(from, to);
+        block++) {
+      long lanes = view.accepted(EventFilter.Constant.ALL, block, from, to);
+      if (lanes != 0) {
+        view.segment.patients.read(block, lanes, patients);
+        int count = view.segment.postings.read(block, lanes, moments, 0);
+        for (int i = 0; i < count; i++) {
+          visit(patients[i], view.segment.moments.times.get(moments[i]), tally);
+        }
+      }
+    }
+  }
+
+  private void visit(int patient, long time, Tally tally) {
+    tally.addLive(patient);
+    visitor.event(patient, time);
+  }
+
+  private Iterator<Part> partsOf(List<TailView> tails) {
+    Map<Key, List<Tail.Row>> rowsByKey = new TreeMap<>();
     for (TailView tail : tails) {
       tail.forEachLive(
           CodeRange.EVERY_CODE,
           row ->
-              patientsOfRows
+              rowsByKey
                   .computeIfAbsent(
                       new Key(row.content().code(), row.content().unit()), _ -> new ArrayList<>(1))
-                  .add(row.patient));
+                  .add(row));
     }
     return Iterators.transform(
-        patientsOfRows.entrySet().iterator(),
-        rows -> {
-          Set<Integer> patients = new HashSet<>(rows.getValue());
-          return new Part(
-              rows.getKey(),
-              rows.getValue().size(),
-              patients.size(),
-              found -> found.addAll(patients));
-        });
-  }
-
-  private static boolean wantsMore(Set<Integer> patients) {
-    return patients.size() < CodeUsage.EXACT_BELOW;
+        rowsByKey.entrySet().iterator(),
+        rows ->
+            new Part(
+                rows.getKey(),
+                rows.getValue().size(),
+                rows.getValue().stream().mapToInt(row -> row.patient).distinct().count(),
+                tally ->
+                    rows.getValue()
+                        .forEach(row -> visit(row.patient, row.content().time(), tally))));
   }
 
   private static final class Tally {
-    private final Set<Integer> some = new HashSet<>();
+    private final IntHashSet some = new IntHashSet();
     private long roughPatients;
     private long events;
 
     void add(Part part) {
       events += part.events;
       roughPatients += part.patients;
-      if (wantsMore(some)) {
-        part.live.addTo(some);
+      part.readLive.accept(this);
+    }
+
+    void add(Tally other) {
+      events += other.events;
+      roughPatients += other.patients();
+      some.addAll(other.some);
+    }
+
+    void addLive(int patient) {
+      if (some.size() < CodeUsage.EXACT_BELOW) {
+        some.add(patient);
       }
     }
 
-    void copyTo(Set<Integer> patients) {
-      patients.addAll(some);
-    }
-
     long patients() {
-      return wantsMore(some) ? some.size() : roughPatients;
+      return some.size() < CodeUsage.EXACT_BELOW ? some.size() : roughPatients;
     }
   }
 }

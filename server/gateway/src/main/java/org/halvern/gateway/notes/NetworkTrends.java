@@ -101,6 +101,7 @@ public final class NetworkTrends {
     var site = new SiteColumns(name, reuse, placeOfRow.length);
     site.put(SiteColumns.WHOLE_SITE, trends.getSite());
     site.mostUnlistedPatients = trends.getMostUnlistedPatients();
+    site.futureEvents = trends.getFutureEvents();
     site.placeholderBirths = trends.getBirths().getPlaceholders();
     for (Trend trend : trends.getCodesList()) {
       Integer row = rows.get(trend.getCode());

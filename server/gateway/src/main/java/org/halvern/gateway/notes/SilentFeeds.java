@@ -15,14 +15,14 @@ import java.util.function.IntUnaryOperator;
 final class SilentFeeds {
   private static final int LEAST_MONTHS = 2;
 
-  /** So many events must have been due since, and have come in the months before. */
+  /** So many events must have been due since. */
   private static final int LEAST_EVENTS = 20;
 
-  /** The tests of one patient, or a few, end when they leave. */
-  private static final int LEAST_PATIENTS = 10;
+  /** In the months before. A few patients can have many events, which end when they leave. */
+  private static final int LEAST_PATIENT_MONTHS = 20;
 
   /** Several codes together at one site, as a {@link org.halvern.node.summaries.Trend} has one. */
-  private record Feed(int firstMonth, int lastMonth, long patients, long recent, long later) {
+  private record Feed(int firstMonth, int lastMonth, long patientMonths, long recent, long later) {
     /**
      * A feed that fades slowly was not cut off, and its last steady month is a matter of chance.
      */
@@ -30,9 +30,9 @@ final class SilentFeeds {
       int gap = month - lastMonth;
       double due = (double) recent * gap / Math.min(RECENT_MONTHS, lastMonth - firstMonth + 1);
       return gap >= LEAST_MONTHS
-          && Math.min(due, (double) recent) >= LEAST_EVENTS
+          && due >= LEAST_EVENTS
           && later * STEADY_SHARE < due
-          && patients >= LEAST_PATIENTS;
+          && patientMonths >= LEAST_PATIENT_MONTHS;
     }
   }
 
@@ -95,12 +95,10 @@ final class SilentFeeds {
     int first = Integer.MAX_VALUE;
     int latest = 0;
     long events = 0;
-    long patients = 0;
     for (int row : rows) {
       first = site.lastMonths[row] == 0 ? first : Math.min(first, site.firstMonths[row]);
       latest = Math.max(latest, site.lastMonths[row]);
       events += site.events[row];
-      patients += site.patients[row];
     }
     if (latest == 0) {
       return new Feed(0, 0, 0, 0, 0);
@@ -108,15 +106,17 @@ final class SilentFeeds {
     int last = rows.length == 1 ? latest : lastMonth(site, rows, first, latest, events);
     long recent = 0;
     long later = 0;
+    long patientMonths = 0;
     for (int row : rows) {
       if (site.lastMonths[row] > last) {
         later += site.recentEvents[row] + (long) site.laterEvents[row];
       } else if (site.lastMonths[row] > last - RECENT_MONTHS) {
+        patientMonths += site.recentPatientMonths[row];
         recent += site.recentEvents[row];
         later += site.laterEvents[row];
       }
     }
-    return new Feed(first, last, patients, recent, later);
+    return new Feed(first, last, patientMonths, recent, later);
   }
 
   /**

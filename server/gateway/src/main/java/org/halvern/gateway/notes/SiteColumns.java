@@ -4,6 +4,7 @@ import static org.halvern.node.summaries.Trends.LARGEST_CROWD;
 import static org.halvern.node.summaries.Trends.LEAST_CROWD;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.SignedBytes;
 import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.Trend;
 
@@ -13,7 +14,7 @@ final class SiteColumns {
   static final int WHOLE_SITE = 0;
 
   private static final int CROWDS = LARGEST_CROWD - LEAST_CROWD + 1;
-  static final int BYTES_PER_ROW = 4 * Integer.BYTES + (2 + CROWDS) * Short.BYTES;
+  static final int BYTES_PER_ROW = 4 * Integer.BYTES + (2 + CROWDS) * Short.BYTES + 1;
 
   final String name;
   final TotalsReuse reuse;
@@ -21,6 +22,7 @@ final class SiteColumns {
   final int[] events;
   final int[] recentEvents;
   final int[] laterEvents;
+  final byte[] recentPatientMonths;
   final short[] firstMonths;
   final short[] lastMonths;
   private final short[] lastCrowded;
@@ -29,6 +31,7 @@ final class SiteColumns {
   int mostUnlistedPatients;
 
   int placeholderBirths;
+  long futureEvents;
 
   SiteColumns(String name, TotalsReuse reuse, int rows) {
     this.name = name;
@@ -37,6 +40,7 @@ final class SiteColumns {
     events = new int[rows];
     recentEvents = new int[rows];
     laterEvents = new int[rows];
+    recentPatientMonths = new byte[rows];
     firstMonths = new short[rows];
     lastMonths = new short[rows];
     lastCrowded = new short[rows * CROWDS];
@@ -47,6 +51,7 @@ final class SiteColumns {
     events[row] = Ints.saturatedCast(trend.getEvents());
     recentEvents[row] = Ints.saturatedCast(trend.getRecentEvents());
     laterEvents[row] = Ints.saturatedCast(trend.getLaterEvents());
+    recentPatientMonths[row] = SignedBytes.saturatedCast(trend.getRecentPatientMonths());
     firstMonths[row] = (short) Math.clamp(trend.getFirstMonth(), 0, Short.MAX_VALUE);
     lastMonths[row] = (short) Math.clamp(trend.getLastMonth(), 0, Short.MAX_VALUE);
     for (int i = 0; i < Math.min(CROWDS, trend.getLastCrowdedCount()); i++) {
@@ -54,7 +59,7 @@ final class SiteColumns {
     }
   }
 
-  /** The last steady month with so many patients, or 0. Negative if it ends no run of such. */
+  /** The last steady month with so many patients, or 0. Negative unless a feed is cut off there. */
   int lastCrowded(int row, int crowd) {
     return lastCrowded[row * CROWDS + crowd - LEAST_CROWD];
   }

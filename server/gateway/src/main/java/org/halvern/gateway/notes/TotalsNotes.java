@@ -32,9 +32,11 @@ public final class TotalsNotes {
   private static final int MOST_NAMES = 5;
 
   /** Codes times sites. A long list is judged by its commonest codes, and a huge query in part. */
-  private static final int MOST_CELLS_OF_A_LIST = 100_000;
+  private static final int MOST_CELLS_OF_A_LIST = 30_000;
 
-  private static final int MOST_CELLS = 500_000;
+  private static final int MOST_CELLS = 300_000;
+
+  private static final int LEAST_SHIFTED_EVENTS = 1000;
 
   private final NetworkTrends trends;
   private final List<SiteColumns> sites;
@@ -72,7 +74,9 @@ public final class TotalsNotes {
     }
     Stream.of(silentCodes(stopped), lackingCodes())
         .forEach(kind -> kind.distinct().limit(MOST_OF_A_KIND).forEach(notes::add));
-    addFuture(Times.startOfFuture(now) / Times.SECONDS_PER_DAY, notes);
+    if (!isShiftedIntoTheFuture()) {
+      addFuture(Times.startOfFuture(now) / Times.SECONDS_PER_DAY, notes);
+    }
     if (uses.readsAge() || showsAges) {
       addPlaceholderBirths(notes);
     }
@@ -134,6 +138,13 @@ public final class TotalsNotes {
                         listed(codes.stream().map(Code::name).toList()), sitesListed(named)));
           }
         });
+  }
+
+  /** As MIMIC is. Every answer would have the note, and it would be no fault. */
+  private boolean isShiftedIntoTheFuture() {
+    long future = sites.stream().mapToLong(site -> site.futureEvents).sum();
+    return future >= LEAST_SHIFTED_EVENTS
+        && future > sites.stream().mapToLong(site -> site.events[SiteColumns.WHOLE_SITE]).sum();
   }
 
   private void addFuture(long firstDay, List<String> notes) {

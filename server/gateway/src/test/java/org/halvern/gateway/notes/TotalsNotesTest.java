@@ -1,6 +1,7 @@
 package org.halvern.gateway.notes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -19,6 +20,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.SortedNames;
 import org.halvern.model.query.Threshold;
+import org.halvern.node.summaries.FutureEvents;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SiteTrends;
 import org.halvern.node.summaries.Totals;
@@ -34,6 +36,8 @@ class TotalsNotesTest {
 
   private final Map<String, SiteVersion> versions = new TreeMap<>();
   private final Map<String, Integer> unlisted = new HashMap<>();
+
+  private long futureEvents;
 
   TotalsNotesTest() {
     IntStream.range(0, SITES).forEach(site -> versions.put("s" + site, version(1, EVENTS)));
@@ -51,6 +55,7 @@ class TotalsNotesTest {
         .setLastMonth(last)
         .setEvents((long) patients * months)
         .setRecentEvents(patients * 6L)
+        .setRecentPatientMonths(21 * 6)
         .addAllLastCrowded(Collections.nCopies(11, last));
   }
 
@@ -58,6 +63,9 @@ class TotalsNotesTest {
     SiteTrends.Builder trends =
         SiteTrends.newBuilder()
             .setSite(trend(5000, 12))
+            .setFutureEvents(futureEvents)
+            .addFuture(
+                FutureEvents.newBuilder().setCode(name(500)).setPatients(1).setLastDayOfAny(100))
             .setMostUnlistedPatients(unlisted.getOrDefault(site, 0));
     for (int code = 0; code < CODES && !site.equals("s8"); code++) {
       trends.addCodes(trend(2000 - code, site.equals("s7") ? 6 : 12).setCode(name(code)));
@@ -96,7 +104,7 @@ class TotalsNotesTest {
             Snapshot.CURRENT_RULES,
             new Directory.Place(0, 0, 0));
     return new TotalsNotes(
-            trends, snapshot, threshold, ParsedQuery.parse("LAST \"" + code + '"').codeUses())
+            trends, snapshot, threshold, ParsedQuery.parse("LAST (\"" + code + "\")").codeUses())
         .sentences(Map.of(), false, 0)
         .toString();
   }
@@ -115,6 +123,23 @@ class TotalsNotesTest {
     for (Threshold threshold : List.of(Threshold.ANYONE, new Threshold(11, 10, 1))) {
       assertThat(notes(trends, threshold, "C*")).contains("site s7 after 2024-06", "at site s8,");
     }
+  }
+
+  @Test
+  void aLongListIsJudgedAsOneCode() {
+    String list =
+        IntStream.range(0, 200).mapToObj(TotalsNotesTest::name).collect(joining("\" OR \""));
+    assertThat(notes(watching(CODES), Threshold.ANYONE, list))
+        .containsOnlyOnce("site s7")
+        .contains("the list of 200 codes from \"C000\" to \"C199\"");
+  }
+
+  @Test
+  void aNetworkWhoseDatesAreMostlyInTheFutureIsNotToldSo() {
+    futureEvents = 5000;
+    assertThat(notes(watching(10), Threshold.ANYONE, "C500")).contains("after today");
+    futureEvents = EVENTS;
+    assertThat(notes(watching(10), Threshold.ANYONE, "C500")).isEqualTo("[]");
   }
 
   @Test

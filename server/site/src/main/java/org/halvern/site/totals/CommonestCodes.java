@@ -10,7 +10,6 @@ import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
 import org.halvern.storage.CodeUsage;
-import org.halvern.storage.StoreView;
 
 /** Keeps as many codes as fit in some memory, giving up those with the fewest patients. */
 final class CommonestCodes {
@@ -30,11 +29,7 @@ final class CommonestCodes {
     this.freeBytes = heapBytes;
   }
 
-  void addAll(StoreView view) {
-    view.forEachCode(this::add);
-  }
-
-  private void add(CodeUsage usage) {
+  void add(CodeUsage usage) {
     events += usage.events();
 
     StoredCodes.Code code =

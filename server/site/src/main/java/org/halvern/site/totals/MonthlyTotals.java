@@ -5,6 +5,8 @@ import static org.halvern.node.summaries.Trends.LEAST_CROWD;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.halvern.node.summaries.Trend;
 import org.halvern.node.summaries.Trends;
 
@@ -108,10 +110,13 @@ final class MonthlyTotals {
         .setLastMonth(last)
         .setEvents(eventsIn(steady, 0, last))
         .setRecentEvents(eventsIn(months, last - Trends.RECENT_MONTHS, last))
-        .setLaterEvents(eventsIn(months, last, Integer.MAX_VALUE));
+        .setLaterEvents(eventsIn(months, last, Integer.MAX_VALUE))
+        .setRecentPatientMonths(
+            Arrays.stream(crowdSizes, last + 1 - Trends.RECENT_MONTHS, last + 1).sum());
     for (int at = steady.length - 1, crowd = LEAST_CROWD; at >= 0 && crowd <= LARGEST_CROWD; ) {
       if (crowdSizes[steady[at]] >= crowd) {
-        trend.addLastCrowded(isRegular(steady, at, crowd) ? steady[at] : -steady[at]);
+        boolean isCutOff = isRegular(steady, at, crowd) && fallsSharplyAfter(steady[at], crowd);
+        trend.addLastCrowded(isCutOff ? steady[at] : -steady[at]);
         crowd++;
       } else {
         at--;
@@ -126,6 +131,18 @@ final class MonthlyTotals {
       sum += month > after && month <= through ? events[month] : 0;
     }
     return sum;
+  }
+
+  /** A month without a crowd counts as empty, so that no few patients can change the answer. */
+  private boolean fallsSharplyAfter(int last, int crowd) {
+    IntToLongFunction crowded =
+        month -> month < events.length && crowdSizes[month] >= crowd ? events[month] : 0;
+    return IntStream.rangeClosed(last + 1, last + Trends.RECENT_MONTHS).mapToLong(crowded).sum()
+            * Trends.STEADY_SHARE
+        < IntStream.range(0, Trends.RECENT_MONTHS)
+            .map(back -> last - back)
+            .mapToLong(crowded)
+            .sum();
   }
 
   private boolean isRegular(int[] steady, int at, int crowd) {

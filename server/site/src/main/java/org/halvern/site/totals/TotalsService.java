@@ -56,11 +56,10 @@ public final class TotalsService implements AutoCloseable {
   private Totals list(SiteVersion version, long heapBytes) {
     try (StoreView view = views.open(version, MOST_WAIT_FOR_VERSION)) {
       long waitingRows = views.rowsWaitingAt(version);
-      ByteString trends =
-          TrendListing.of(
-              view, Instant.now().getEpochSecond(), Math.min(heapBytes / 8, MOST_TREND_BYTES));
       CommonestCodes codes = new CommonestCodes(heapBytes);
-      codes.addAll(view);
+      long trendBytes = Math.min(heapBytes / 8, MOST_TREND_BYTES);
+      ByteString trends =
+          TrendListing.of(view, Instant.now().getEpochSecond(), trendBytes, codes::add);
       return codes
           .totals()
           .setVersion(SiteCalls.encode(version))

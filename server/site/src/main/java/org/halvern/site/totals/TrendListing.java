@@ -8,11 +8,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.halvern.model.Times;
 import org.halvern.node.summaries.FutureEvents;
 import org.halvern.node.summaries.SiteTrends;
 import org.halvern.node.summaries.Trend;
 import org.halvern.node.summaries.Trends;
+import org.halvern.storage.CodeUsage;
 import org.halvern.storage.CodeVisitor;
 import org.halvern.storage.StoreView;
 
@@ -24,6 +26,7 @@ final class TrendListing implements CodeVisitor {
   /** Looking up a day's month is several times faster than working it out. */
   private static final int DAYS_LOOKED_UP = 50_000;
 
+  private final Consumer<CodeUsage> usages;
   private final long future;
   private final int[] monthsOfDaysAgo = new int[DAYS_LOOKED_UP];
   private final MonthlyTotals ofCode;
@@ -39,26 +42,30 @@ final class TrendListing implements CodeVisitor {
 
   private int codeNumber = 1;
   private int patientsOfCode;
+  private long futureEvents;
 
   /**
    * A {@link SiteTrends}, encoded.
    *
    * @param mostBytes for the codes, of which the rarest are left out
+   * @param usages is given each code, so that one pass serves both lists
    */
-  static ByteString of(StoreView view, long now, long mostBytes) {
-    var listing = new TrendListing(view.patients().nextNumber(), now, mostBytes);
-    view.visitEventsByCode(listing);
+  static ByteString of(StoreView view, long now, long mostBytes, Consumer<CodeUsage> usages) {
+    var listing = new TrendListing(view.patients().nextNumber(), now, mostBytes, usages);
+    view.forEachCode(listing);
     int patients = (int) Arrays.stream(listing.lastCodes).filter(code -> code != 0).count();
     SiteTrends rest =
         SiteTrends.newBuilder()
             .setSite(listing.ofSite.ofSite().setPatients(patients))
             .setMostUnlistedPatients(listing.trends.mostDropped)
+            .setFutureEvents(listing.futureEvents)
             .setBirths(BirthListing.of(view))
             .build();
     return rest.toByteString().concat(listing.trends.joined()).concat(listing.futures.joined());
   }
 
-  private TrendListing(int patients, long now, long mostBytes) {
+  private TrendListing(int patients, long now, long mostBytes, Consumer<CodeUsage> usages) {
+    this.usages = usages;
     future = Times.startOfFuture(now);
     Arrays.setAll(monthsOfDaysAgo, days -> Trends.monthOf(future - 1 - days * SECONDS_PER_DAY));
     ofCode = new MonthlyTotals(monthsOfDaysAgo[0]);
@@ -72,6 +79,7 @@ final class TrendListing implements CodeVisitor {
   public void event(int patient, long time) {
     patientsOfCode += lastCodes[patient] == codeNumber ? 0 : 1;
     lastCodes[patient] = codeNumber;
+    futureEvents += time < future ? 0 : 1;
     if (time < future) {
       int daysAgo = (int) ((future - 1 - time) / SECONDS_PER_DAY);
       ofCode.add(
@@ -84,7 +92,9 @@ final class TrendListing implements CodeVisitor {
   }
 
   @Override
-  public void endCode(String code) {
+  public void endCode(CodeUsage usage) {
+    usages.accept(usage);
+    String code = usage.code();
     if (trends.wants(patientsOfCode)) {
       Trend.Builder trend = ofCode.ofCode().setCode(code).setPatients(patientsOfCode);
       trends.add(patientsOfCode, SiteTrends.newBuilder().addCodes(trend));

@@ -64,7 +64,7 @@ public final class Intake {
 
   private Consumer<List<Entry>> relate = _ -> {};
   private Review review = outcomes -> outcomes;
-  private Reading whileSettling = () -> {};
+  private final List<Reading> whileSettling = new ArrayList<>();
   private Runnable whenRead = () -> {};
 
   /**
@@ -177,9 +177,9 @@ public final class Intake {
     review = action;
   }
 
-  /** The action runs on a thread of its own, once all rows are read. */
+  /** Such actions run in turn beside the writing of events, once all rows are read. */
   public void whileSettling(Reading action) {
-    whileSettling = action;
+    whileSettling.add(action);
   }
 
   /** Records that a file was read to explain the others. */
@@ -237,7 +237,9 @@ public final class Intake {
       beside.add(
           1,
           () -> {
-            whileSettling.run();
+            for (Reading action : whileSettling) {
+              action.run();
+            }
             return true;
           });
       Pipeline.onEachWorker(

@@ -32,7 +32,8 @@ public final class TableLoad {
   /**
    * @param kept null if it names no patient
    */
-  private record Read(Entry entry, Intake.@Nullable Ready ready, @Nullable KeptRow kept) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Read(String patient, Intake.@Nullable Ready ready, byte @Nullable [] kept) {}
 
   private static final String LAYOUTS = "layouts";
 
@@ -122,18 +123,18 @@ public final class TableLoad {
         row -> {
           Entry entry = reader.entryOf(row, rules.conversion());
           if (entry.patient.isEmpty()) {
-            return new Read(entry, intake.encoded(entry), null);
+            return new Read(entry.patient, intake.encoded(entry), null);
           }
           String shared = rules.referring().convert(row);
           List<String> refers = shared.isEmpty() ? List.of() : List.of(shared);
           return new Read(
-              entry,
+              entry.patient,
               standsAlone ? intake.encoded(entry) : null,
-              new KeptRow(rules.table(), entry.rowKey, refers, encoder.convert(row)));
+              store.encode(new KeptRow(rules.table(), entry.rowKey, refers, encoder.convert(row))));
         },
         (read, line) -> {
           if (read.kept != null) {
-            store.stage(read.entry.patient, new StagedRow(tally.number, line, read.kept));
+            store.stage(read.patient, tally.number, line, read.kept);
           }
           if (read.ready == null) {
             intake.rowTaken();

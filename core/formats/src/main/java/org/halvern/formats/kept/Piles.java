@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import net.jpountz.lz4.LZ4CompressorWithLength;
 import net.jpountz.lz4.LZ4DecompressorWithLength;
 import net.jpountz.lz4.LZ4Factory;
+import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,15 @@ public final class Piles implements Closeable {
   private static final LZ4DecompressorWithLength EXPAND =
       new LZ4DecompressorWithLength(LZ4Factory.safeInstance().safeDecompressor());
 
+  /** So many bytes may wait to be written. */
+  private static final int WAITING_BYTES = 32 * BLOCK_BYTES;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Block(Writer pile, byte[] compressed) {}
+
+  /** Spares the one thread that adds rows. */
+  private final Pipeline<Block> blocks = new Pipeline<>("pile", WAITING_BYTES, this::write);
+
   private final int depth;
   private final @Nullable Writer[] writers;
 
@@ -62,6 +72,7 @@ public final class Piles implements Closeable {
   private @Nullable FileChannel file;
   private String lastOwner = "";
   private int lastPile;
+  private boolean hasFailed;
 
   public Piles() {
     this(0, MAX_PILES);
@@ -93,6 +104,7 @@ public final class Piles implements Closeable {
 
   /** Passes on owners until none is left. Several threads may do so at once. */
   public void drain(Sink sink) throws IOException {
+    awaitBlocks();
     for (int number = drained.getAndIncrement();
         number < writers.length;
         number = drained.getAndIncrement()) {
@@ -106,8 +118,27 @@ public final class Piles implements Closeable {
 
   @Override
   public void close() throws IOException {
+    blocks.close();
     if (file != null) {
       file.close();
+    }
+  }
+
+  /** Once a write has failed, no thread may go on without its block. */
+  private synchronized void awaitBlocks() throws IOException {
+    if (hasFailed) {
+      throw new IOException("a temporary file could not be written");
+    }
+    hasFailed = true;
+    blocks.finish();
+    hasFailed = false;
+  }
+
+  private void write(Block block) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(block.compressed);
+    block.pile.offsetsAndSizes.add(file().position(), bytes.remaining());
+    while (bytes.hasRemaining()) {
+      file().write(bytes);
     }
   }
 
@@ -150,11 +181,8 @@ public final class Piles implements Closeable {
       out.writeUInt32NoTag(row.length);
       out.writeRawBytes(row.pile, row.start, row.length);
       if (last.size() >= BLOCK_BYTES) {
-        ByteBuffer block = ByteBuffer.wrap(SHRINK.compress(takeLast()));
-        offsetsAndSizes.add(file().position(), block.remaining());
-        while (block.hasRemaining()) {
-          file().write(block);
-        }
+        byte[] block = takeLast();
+        blocks.add(block.length, () -> new Block(this, SHRINK.compress(block)));
       }
     }
 

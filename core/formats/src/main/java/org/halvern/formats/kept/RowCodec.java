@@ -60,6 +60,17 @@ final class RowCodec {
     out.writeByteArrayNoTag(row.body());
   }
 
+  static int sizeOf(KeptRow row) {
+    int size =
+        CodedOutputStream.computeStringSizeNoTag(row.key())
+            + CodedOutputStream.computeUInt32SizeNoTag(row.refers().size())
+            + CodedOutputStream.computeByteArraySizeNoTag(row.body());
+    for (String name : row.refers()) {
+      size += CodedOutputStream.computeStringSizeNoTag(name);
+    }
+    return size;
+  }
+
   static KeptRow read(String table, CodedInputStream in) throws IOException {
     String key = in.readString();
     String[] refers = new String[in.readUInt32()];

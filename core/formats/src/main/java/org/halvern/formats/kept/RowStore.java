@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.protobuf.CodedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.dataset.Spool;
@@ -58,9 +58,7 @@ public final class RowStore implements Closeable {
   private final Map<String, String> notes;
 
   private final Piles staged = new Piles();
-  private final List<String> stagedTables = new ArrayList<>();
-  private final ByteArrayOutputStream stagedBytes = new ByteArrayOutputStream();
-  private final CodedOutputStream staging = CodedOutputStream.newInstance(stagedBytes);
+  private final CopyOnWriteArrayList<String> stagedTables = new CopyOnWriteArrayList<>();
 
   private @Nullable Map<String, String> replacedNotes;
   private volatile boolean isAfresh;
@@ -171,16 +169,23 @@ public final class RowStore implements Closeable {
 
   /** Sets a row aside for {@link #forEachStaged}. For one thread at a time. */
   public void stage(String owner, StagedRow row) throws IOException {
-    int table = stagedTables.lastIndexOf(row.row().table());
-    if (table < 0) {
-      table = stagedTables.size();
-      stagedTables.add(row.row().table());
-    }
-    stagedBytes.reset();
-    staging.writeUInt32NoTag(table);
-    RowCodec.write(row.row(), staging);
-    staging.flush();
-    staged.add(owner, row.file(), row.line(), stagedBytes.toByteArray());
+    stage(owner, row.file(), row.line(), encode(row.row()));
+  }
+
+  /** Likewise for what {@link #encode} gave. */
+  public void stage(String owner, int file, long line, byte[] encoded) throws IOException {
+    staged.add(owner, file, line, encoded);
+  }
+
+  /** Any thread may call it. */
+  public byte[] encode(KeptRow row) throws IOException {
+    stagedTables.addIfAbsent(row.table());
+    int table = stagedTables.indexOf(row.table());
+    byte[] bytes = new byte[CodedOutputStream.computeUInt32SizeNoTag(table) + RowCodec.sizeOf(row)];
+    var out = CodedOutputStream.newInstance(bytes);
+    out.writeUInt32NoTag(table);
+    RowCodec.write(row, out);
+    return bytes;
   }
 
   /** Once only. The sink is called on many threads. */

@@ -40,6 +40,9 @@ final class Concepts {
 
   private final Set<Long> used = ConcurrentHashMap.newKeySet();
 
+  /** Spares most look-ups that set. A thread that misses a mark only adds the id again. */
+  private final boolean[] isSlotUsed;
+
   private final LongObjectHashMap<String> codes = new LongObjectHashMap<>();
 
   /** Only where release 0.1 spelled it otherwise. */
@@ -98,6 +101,7 @@ final class Concepts {
     if (!reused.isEmpty()) {
       findLaterUsers(reused);
     }
+    isSlotUsed = new boolean[codes.keys.length];
   }
 
   /** A code belongs to a standard concept, which has the hierarchy, and then to the lowest id. */
@@ -176,10 +180,16 @@ final class Concepts {
   private @Nullable String lookUp(long id) {
     if (id == 0) {
       return null;
-    } else if (!used.contains(id)) {
-      used.add(id);
     }
-    return codes.get(id);
+    int slot = codes.indexOf(id);
+    if (!codes.indexExists(slot)) {
+      used.add(id);
+      return null;
+    } else if (!isSlotUsed[slot]) {
+      used.add(id);
+      isSlotUsed[slot] = true;
+    }
+    return codes.indexGet(slot);
   }
 
   /** Empty for 0, which means no concept. */

@@ -108,7 +108,7 @@ public final class OmopImport {
           new OmopRules(concepts, providers, visits, intake.siteChooser(), hasPersons).format(),
           visitMap -> earlierFormat(earlierProviders, visitMap, hasPersons));
     }
-    SharedRows.keep(store, CONCEPTS, concepts.used(), _ -> {});
+    intake.whileSettling(() -> SharedRows.keep(store, CONCEPTS, concepts.used(), _ -> {}));
     SharedRows.keep(store, VISIT_KINDS, kinds.used(), _ -> {});
   }
 

@@ -5,6 +5,7 @@ import static org.halvern.formats.table.When.Precision.YEAR;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -42,10 +43,11 @@ final class SoundDates {
   }
 
   private List<Happening> settle() {
-    findBirth();
+    List<Entry> people = people();
+    findBirth(people);
     // Each group may take its dates from those before it.
     for (int group = 0; group < 3; group++) {
-      for (Entry entry : entries) {
+      for (Entry entry : group == 2 ? people : entries) {
         for (Fact fact : entry.facts) {
           if (group(fact) == group) {
             settle(entry, fact);
@@ -64,8 +66,26 @@ final class SoundDates {
     return fact.isVisit() ? 0 : 1;
   }
 
-  private void findBirth() {
+  /**
+   * The rows with a birth, sex or death. Merged FHIR records may each have one, and which of them
+   * counts must not depend on the order in which they were read.
+   */
+  private List<Entry> people() {
+    List<Entry> people = new ArrayList<>(1);
     for (Entry entry : entries) {
+      for (Fact fact : entry.facts) {
+        if (fact.role == Role.BIRTH || fact.role == Role.SEX || fact.role == Role.DEATH) {
+          people.add(entry);
+          break;
+        }
+      }
+    }
+    people.sort(Comparator.comparing(entry -> entry.version == null ? "" : entry.rowKey));
+    return people;
+  }
+
+  private void findBirth(List<Entry> people) {
+    for (Entry entry : people) {
       for (Fact fact : entry.facts) {
         When born = fact.role == Role.BIRTH ? sound(fact.start) : null;
         if (born != null && (birth == null || born.date() < birth.date())) {

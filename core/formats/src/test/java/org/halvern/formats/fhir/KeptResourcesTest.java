@@ -109,6 +109,18 @@ class KeptResourcesTest {
   }
 
   @Test
+  void theSameOfTwoMergedRecordsGivesTheirDeathInEitherOrder() throws IOException {
+    String dead =
+        ",'birthDate':'1950-01-01','deceasedBoolean':true,'link':[{'type':'replaced-by','other':{'reference':'Patient/new'}}]";
+    var one = new LoadedSource(folder);
+    var other = new LoadedSource(folder);
+    one.load(Mode.UNSAID, PATIENT.formatted("p", dead), PATIENT.formatted("q", dead));
+    other.load(Mode.UNSAID, PATIENT.formatted("q", dead), PATIENT.formatted("p", dead));
+    assertThat(one.dates("PERSON:death")).hasSize(1);
+    assertThat(one.events()).containsExactlyInAnyOrderElementsOf(other.events());
+  }
+
+  @Test
   void aSexWithNoBirthFollowsTheFirstEventOfAnyLoad() throws IOException {
     var source = new LoadedSource(folder);
     source.load(Mode.UNSAID, PATIENT.formatted("p", ""));

@@ -7,21 +7,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.halvern.cli.Run;
 import org.halvern.model.Event;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,9 +31,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * {@code -Drefresh.firstSeed=N} make a longer run.
  */
 final class RefreshModelTest {
-  private static final int STEPS = 20;
-
-  @TempDir private Path folder;
+  /** It stays after a failure, with the inputs that the story names. */
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path folder;
 
   static LongStream seeds() {
     long first = Long.getLong("refresh.firstSeed", 0);
@@ -44,7 +43,7 @@ final class RefreshModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aFhirServer(long seed) throws IOException {
-    try (var sites = new Hospitals(folder.resolve("live"), firstSites(seed));
+    try (var sites = new Hospitals(folder.resolve("live"), RefreshStory.firstSites(seed));
         var fresh = new Hospitals(folder.resolve("fresh"), List.of("a"))) {
       new FhirStory(seed, sites, fresh).tell();
     }
@@ -53,103 +52,43 @@ final class RefreshModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void anOmopWarehouse(long seed) throws IOException {
-    try (var sites = new Hospitals(folder, firstSites(seed))) {
+    try (var sites = new Hospitals(folder, RefreshStory.firstSites(seed))) {
       new OmopStory(seed, sites).tell();
     }
   }
 
-  /** Every other dealt source begins at one site, and the network gains the second later. */
-  private static List<String> firstSites(long seed) {
-    return seed % 4 == 3 ? Hospitals.SITES : List.of("a");
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void omopRecords(long seed) throws IOException {
+    tell(seed, OmopRecords::new);
   }
 
-  /** Loads one source, at one site or dealt, and under a name that changes now and then. */
-  private abstract static class Story {
-    final Random random;
-    final Hospitals sites;
-    final boolean getsDealt;
-    boolean isDealt;
-    final List<String> told = new ArrayList<>();
-    int name;
-    int dealSeed = 1;
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void fhirRecords(long seed) throws IOException {
+    tell(seed, FhirRecords::new);
+  }
 
-    Story(long seed, Hospitals sites) {
-      this.random = new Random(seed * 7919);
-      this.sites = sites;
-      getsDealt = seed % 2 == 1;
-      isDealt = firstSites(seed).size() > 1;
-    }
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void medsRecords(long seed) throws IOException {
+    tell(seed, MedsRecords::new);
+  }
 
-    /** Returns whether it has done so at this step. */
-    boolean mayAddSite(int step) throws IOException {
-      boolean adds = getsDealt && !isDealt && step == STEPS / 4;
-      if (adds) {
-        sites.add("b");
-        isDealt = true;
-      }
-      return adds;
-    }
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void syntheaRecords(long seed) throws IOException {
+    tell(seed, SyntheaRecords::new);
+  }
 
-    void unload() {
-      for (String site : isDealt ? Hospitals.SITES : List.of("a")) {
-        sites.run("unload", "--site", site, "--source", "s" + name).succeeded();
-      }
-      told.add("unload");
-    }
-
-    /** Returns whether it was saved. */
-    boolean load(String what, Path data, Object... options) {
-      List<Object> words = new ArrayList<>(List.of("load", data, "--source", "s" + name));
-      words.addAll(isDealt ? List.of("--deal", "--seed", dealSeed) : List.of("--site", "a"));
-      words.addAll(List.of(options));
-      List<Event> before = sites.events();
-      Run run = sites.run(words.toArray());
-      told.add(what + " " + List.of(options) + " " + data.getFileName() + " " + run.err());
-      if (run.exitCode() != 0) {
-        run.expect(2);
-        assertThat(sites.events()).as(story()).containsExactlyInAnyOrderElementsOf(before);
-      }
-      return run.exitCode() == 0;
-    }
-
-    /** Loads a whole extract in one of the ways that take the place of all earlier loads. */
-    boolean replace(Path whole, Object... options) {
-      dealSeed = 1 + random.nextInt(3);
-      List<Object> words = new ArrayList<>(List.of(options));
-      int way = random.nextInt(3);
-      words.addAll(way == 0 ? List.of("--instead-of", "s" + name++) : List.of("--replace"));
-      boolean isSaved = load("whole", whole, words.toArray());
-      name -= way == 0 && !isSaved ? 1 : 0;
-      return isSaved;
-    }
-
-    /** Corrects or retracts a stored event that has a value. Returns it, and its correction. */
-    Optional<Map.Entry<Event, Event>> correctOne(double value) {
-      String site = Hospitals.SITES.get(isDealt ? random.nextInt(2) : 0);
-      List<Event> events =
-          sites.events(site).stream()
-              .filter(event -> event.hasValue() && event.revision() == 1)
-              .sorted(Comparator.comparing(Event::id))
-              .toList();
-      if (events.isEmpty()) {
-        return Optional.empty();
-      }
-      Event event = events.get(random.nextInt(events.size()));
-      Event correction =
-          random.nextBoolean()
-              ? Hospitals.retraction(event)
-              : Hospitals.corrected(event, event.time(), value);
-      sites.write(site, correction);
-      told.add("correct " + event.code() + " " + event.time() + " " + correction.deleted());
-      return Optional.of(Map.entry(event, correction));
-    }
-
-    String story() {
-      return String.join("\n", told).replace("%", "%%");
+  private void tell(long seed, Function<Random, InventedRecords> format) throws IOException {
+    try (var sites = new Hospitals(folder.resolve("live"), RefreshStory.firstSites(seed));
+        var fresh = new Hospitals(folder.resolve("fresh"), List.of("a"))) {
+      new RecordsStory(seed, sites, fresh, format).tell();
     }
   }
 
-  private static final class FhirStory extends Story {
+  private static final class FhirStory extends RefreshStory {
     private final Hospitals fresh;
     private final FhirServerModel server = new FhirServerModel(random);
     private final List<Path> exports = new ArrayList<>();
@@ -321,7 +260,7 @@ final class RefreshModelTest {
     }
   }
 
-  private static final class OmopStory extends Story {
+  private static final class OmopStory extends RefreshStory {
     private static final int PATIENTS = 40;
 
     /** Each row's value by its key. No value comes twice. */

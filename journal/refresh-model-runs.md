@@ -17,4 +17,25 @@ Each seed of `RefreshModelTest` is one story of a FHIR server and one of an OMOP
 
 Seeds 7125, 8029, 8045, 8047 and 20101 pass since their fixes. The four runs from 21000 to 24001 were meant to have 300 seeds, in four ranges 75 apart, and were stopped early because the code changed or time ran out. None of their seeds failed.
 
-The model has no races, MEDS, wards or intensive care. Testers found the bugs there.
+That model had no races, MEDS, wards or intensive care. Testers found the bugs there.
+
+## The wider model
+
+Before the loading command came to keep rows, each seed gained four stories: OMOP, FHIR, MEDS and Synthea. Three patients have all their rows within two weeks, in one of four zones, and rows come in any order. A delta has only what changed. Odd seeds are dealt. Events are corrected and retracted between loads, and in each story one command is killed at one of its requests.
+
+The oracle is one first load of the final rows into another cluster, less what was corrected. It compares every field but the id. A load may stop only at a corrected event, a halved table, a missing Medication or identifier, or a Synthea row whose encounter has others.
+
+Two things are not compared. One is which site holds an event. The other is a corrected admission, discharge or transfer after its stay has changed or a stop was overridden: one event of that code may then be missing for each such correction, but none may be extra. A fault that a first load shares cannot show.
+
+### On release 0.3.0
+
+All 16 stories of seeds 0 to 3 failed, 13 of them at a needless stop. To see what lay behind the stops, a copy of the test answered each with a whole extract. Of 32 stories, seeds 0 to 7, 19 still failed. Two of those were the model's own slip, an `--instead-of` at a site that never had the source. The other 17 had wrong events after exit code 0:
+
+| Stories | What was wrong |
+| --- | --- |
+| 5 OMOP | Stored rows missed a provider who came late or changed specialty. |
+| 1 OMOP, 1 FHIR | The sex of a patient with no birth kept an old date. |
+| 3 MEDS | An admission and a discharge of two loads were not paired. |
+| 2 FHIR, 1 Synthea | A row with no date was missing, though another load had what dates it. |
+| 2 FHIR | Transfers to intensive care were missing or extra. |
+| 2 FHIR | A stay was left without its admission, and an order was lost under `--yes`. |

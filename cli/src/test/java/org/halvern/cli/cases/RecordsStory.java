@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import org.halvern.cli.Run;
+import org.halvern.cli.TestCluster;
 import org.halvern.model.Event;
 
 /**
@@ -41,13 +42,14 @@ final class RecordsStory extends RefreshStory {
       if (mayAddSite(step)) {
         loadDelta();
       }
-      switch (step == killedAt ? -1 : random.nextInt(16)) {
+      switch (step == killedAt ? -1 : random.nextInt(17)) {
         case -1 -> killALoad();
         case 0, 1, 2 -> correct();
         case 3, 4 -> replaceAll();
         case 5, 6 -> replaceOneTable();
         case 7 -> unloadAndLoadAgain();
         case 8 -> loadAnOldDelta();
+        case 9 -> loseTheFolder();
         default -> loadDelta();
       }
       assertThat(oracle.faultsOf(sites.events())).as(story()).isEmpty();
@@ -100,6 +102,15 @@ final class RecordsStory extends RefreshStory {
       oracle.learn(whole(records.tables()));
       save("after unload", whole(records.tables()));
     }
+  }
+
+  private void loseTheFolder() throws IOException {
+    TestCluster.delete(sites.clusterFolder().resolve("sources"));
+    passDay(2);
+    Run refused = attempt("no folder", delta(), "--add", "--yes", "--zone", records.zone);
+    assertThat(refused.exitCode()).as(story()).isEqualTo(2);
+    assertThat(refused.err()).as(story()).contains("--replace");
+    save("whole", whole(records.tables()), "--replace");
   }
 
   /** Whether or not it stops, it changes nothing. */

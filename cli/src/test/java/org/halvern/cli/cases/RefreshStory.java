@@ -61,7 +61,7 @@ abstract class RefreshStory {
 
   List<Object> wordsOf(Path data, Object... options) {
     List<Object> words = new ArrayList<>(List.of("load", data, "--source", "s" + name));
-    words.addAll(isDealt ? List.of("--deal", "--seed", dealSeed) : List.of("--site", "a"));
+    words.addAll(getsDealt ? List.of("--deal", "--seed", dealSeed) : List.of("--site", "a"));
     words.addAll(List.of(options));
     return words;
   }

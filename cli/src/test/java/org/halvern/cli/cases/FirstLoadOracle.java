@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -23,7 +24,7 @@ final class FirstLoadOracle {
 
   private static final class Correction {
     /** With the id that the oracle's load gave it. */
-    final Event original;
+    Event original;
 
     final Event sent;
 
@@ -65,6 +66,11 @@ final class FirstLoadOracle {
     }
   }
 
+  /** The rows that it last learned of were not saved, so they will still be new. */
+  void forgetLast() {
+    first = earlier;
+  }
+
   /** Leaves out those that the oracle could not tell from others, or follow through a change. */
   boolean canFollow(Event stored) {
     boolean isPlain = stored.code().startsWith("LOINC:") || stored.code().startsWith("SNOMED:");
@@ -84,9 +90,34 @@ final class FirstLoadOracle {
   }
 
   /** Whether a corrected event is no longer what its row gives. */
-  boolean mayStopAtCorrection() {
+  boolean hasLostCorrectedRow() {
     return corrections.stream()
         .anyMatch(it -> hasVersions ? it.isJoint() : !has(first, it.original));
+  }
+
+  /** In a delta of tables, a new row of a corrected one's date may be that row, renumbered. */
+  boolean mayStopAtCorrection() {
+    return hasLostCorrectedRow()
+        || (!hasVersions
+            && corrections.stream()
+                .flatMap(it -> Stream.of(it.original, it.sent))
+                .anyMatch(it -> newLike(it).anyMatch(event -> event.localDate() == it.localDate())));
+  }
+
+  /** A correction may follow its row to the date or specialty that other rows now give it. */
+  void followCorrections(List<Event> stored) {
+    for (Correction correction : corrections) {
+      Event original = correction.original;
+      if (!correction.isJoint() && !has(first, original)) {
+        surplus(first, stored).stream()
+            .filter(event -> event.patient().equals(original.patient()))
+            .filter(event -> event.code().equals(original.code()) && !isCorrected(event))
+            .filter(event -> Double.compare(event.value(), original.value()) == 0)
+            .filter(event -> event.details().visit().equals(original.details().visit()))
+            .findFirst()
+            .ifPresent(event -> correction.original = event);
+      }
+    }
   }
 
   /** Whether a table's corrected row has just left, and one of its patient and code has come. */
@@ -94,14 +125,13 @@ final class FirstLoadOracle {
     return !hasVersions
         && corrections.stream()
             .filter(it -> !it.isJoint() && has(earlier, it.original) && !has(first, it.original))
-            .anyMatch(it -> first.stream().anyMatch(event -> isNewAndLike(event, it.original)));
+            .anyMatch(it -> newLike(it.original).anyMatch(event -> !isCorrected(event)));
   }
 
-  private boolean isNewAndLike(Event event, Event original) {
-    return event.patient().equals(original.patient())
-        && event.code().equals(original.code())
-        && !has(earlier, event)
-        && corrections.stream().noneMatch(it -> it.original.id().equals(event.id()));
+  private Stream<Event> newLike(Event old) {
+    return first.stream()
+        .filter(event -> event.patient().equals(old.patient()) && event.code().equals(old.code()))
+        .filter(event -> !has(earlier, event));
   }
 
   /** Empty if the stored events are right. */

@@ -97,7 +97,7 @@ final class RecordsStory extends RefreshStory {
 
   /** An unload erases what corrected rows said, so it is tried only while all are as they were. */
   private void unloadAndLoadAgain() throws IOException {
-    if (!oracle.mayStopAtCorrection() && (corrections == 0 || !records.hasVersions())) {
+    if (!oracle.hasLostCorrectedRow() && (corrections == 0 || !records.hasVersions())) {
       unload();
       oracle.learn(whole(records.tables()));
       save("after unload", whole(records.tables()));
@@ -139,6 +139,8 @@ final class RecordsStory extends RefreshStory {
     if (!isDealt && !describe(sites.events()).equals(describe(before))) {
       assertThat(oracle.faultsOf(sites.events())).as(story()).isEmpty();
       loadedThrough = records.day();
+    } else {
+      oracle.forgetLast();
     }
     loadDelta();
   }
@@ -167,9 +169,7 @@ final class RecordsStory extends RefreshStory {
     List<Object> words = new ArrayList<>(List.of(options));
     words.addAll(List.of("--zone", records.zone));
     Run run = attempt(what, data, words.toArray());
-    if (run.exitCode() == 0) {
-      assertThat(oracle.mustStopAtCorrection()).as("no stop in %s", story()).isFalse();
-    } else {
+    if (run.exitCode() != 0) {
       boolean isAtCorrection = oracle.mayStopAtCorrection() && run.err().contains("correct");
       boolean halves = words.contains("--replace") && run.err().contains("would leave");
       boolean isAmbiguous = records.ambiguities().stream().anyMatch(run.err()::contains);
@@ -180,6 +180,10 @@ final class RecordsStory extends RefreshStory {
       words.add("--yes");
       assertThat(load(what, data, words.toArray())).as(story()).isTrue();
     }
+    oracle.followCorrections(sites.events());
+    assertThat(run.exitCode() == 0 && oracle.mustStopAtCorrection())
+        .as("no stop in %s", story())
+        .isFalse();
     loadedThrough = records.day();
   }
 

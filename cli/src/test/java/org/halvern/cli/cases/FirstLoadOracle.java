@@ -24,6 +24,9 @@ final class FirstLoadOracle {
 
   private static final class Correction {
     /** With the id that the oracle's load gave it. */
+    final Event asCorrected;
+
+    /** What its row has given since. */
     Event original;
 
     final Event sent;
@@ -32,6 +35,7 @@ final class FirstLoadOracle {
     boolean isAdrift;
 
     Correction(Event original, Event sent) {
+      asCorrected = original;
       this.original = original;
       this.sent = sent;
     }
@@ -86,13 +90,16 @@ final class FirstLoadOracle {
   }
 
   void noteOverriddenCorrections() {
-    corrections.forEach(correction -> correction.isAdrift |= correction.isJoint());
+    for (Correction correction : corrections) {
+      correction.isAdrift |= correction.isJoint();
+      correction.original = correction.asCorrected;
+    }
   }
 
   /** Whether a corrected event is no longer what its row gives. */
   boolean hasLostCorrectedRow() {
     return corrections.stream()
-        .anyMatch(it -> hasVersions ? it.isJoint() : !has(first, it.original));
+        .anyMatch(it -> hasVersions ? it.isJoint() : !has(first, it.asCorrected));
   }
 
   /** In a delta of tables, a new row of a corrected one's date may be that row, renumbered. */

@@ -49,7 +49,7 @@ final class FhirRecords extends InventedRecords {
 
   @Override
   List<String> ambiguities() {
-    return lacksWhatItNames() ? List.of("Medication", "identifier") : List.of();
+    return lacksWhatItNames() ? List.of("a Medication", "a Patient") : List.of();
   }
 
   private boolean lacksWhatItNames() {

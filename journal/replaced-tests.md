@@ -88,3 +88,36 @@ A model testing the loads, which wrote none of these, compared them by reading.
 | `RetractedByLastReleaseTest` | As strict: a look-up moved into a helper. |
 | `IntensiveCareTest`, on an open row | **Narrower**, as the rule now is: one transfer is demanded for a second row on the next day, no longer two days later. Stricter in demanding two for a return after weeks, which the old rule lost. |
 | `still-in-intensive-care` | Stricter: its expectations are unchanged, and it gains a check that the span is not open. Two of its Encounters changed with the rule, and were not compared. |
+
+## After 0.3.0
+
+A model that wrote no product code compared each changed or deleted test with that of 0.3.0, by reading the difference.
+
+### Deltas, now that the command keeps rows
+
+The rule was that a delta's stop which kept rows make needless may become the right cohort, and that every other stop stays.
+
+| Test | Verdict |
+| --- | --- |
+| The `delta-*` cases, `RowsInTwoLoadsTest`, `ChangedLaterTest`, and in `CorrectedRowsTest` those on `person` and `death` | Each stop for a row that an earlier load had became that row's events, or a comparison with one load of both. The stop at a reused key stays. |
+| `FhirRefreshTest`, on merges, wards and outdated resources | Likewise. An outdated resource must now change nothing, where it had to stop. The stop at exports that nothing orders stays, and gains a test after an unload. |
+| `ChangedLaterTest`, on joining or parting a stay whose discharge was retracted | Stricter: the retraction must hold, where the load had to stop and `--yes` undid it. |
+| `delta-ward` | **Narrower**: a ward whose stay no load had stops a delta only if the source has no Encounter at all. Otherwise it is an admission until its stay comes, as in a first load. |
+| `delta-death-recedes`, and `OmopFieldsTest` on periods alone | The old results differed from a first load's, and the new ones do not. |
+| `CorrectedByLastReleaseTest`, `RetractedByLastReleaseTest`, `StayRetractedByLastReleaseTest`, `ids-of-0-2` | They reload with `--replace`, since an old source takes no delta, and three demand that refusal. The stops and events are the same. The test of two transfers no longer goes on with `--yes`. |
+| `RetractedByLastReleaseTest.alsoOnceItHasOnlyTheId` | The marked test wanted a pairing that nothing stored can give. The new one wants the row among all 5,000 candidates, where 200 were listed. |
+| `CorrectedRowsTest`, on a retraction after a dealt load's check | Replaced by `CorrectedWhileDealtTest`, which has the same race through the command. |
+| `CorrectedRowsTest`, on a death that has moved, and `atlas-correction-without-its-row` | Both were marked as known bugs, and now demand a refusal in place of the wrong answer. |
+| `RowsInTwoLoadsTest`, on the repeat of a dealt delta | Stricter, with the same fault: the repeat must move the dates, where it had to stop. |
+| `PatientPilesTest` | Moved to `PilesTest` with its code. |
+
+### Others
+
+| Test | Verdict |
+| --- | --- |
+| `RecoveryTest`, `RollbackTest` | Stricter: an unconfirmed site must be unknown, so that it gives no bound. `RollbackTest` passes over that one flag, and still compares the versions. |
+| The history checker, on bounds | Stricter after a loss: no upper bound from the loss on, and `canBeFinished` is checked. It excuses a missing bound, and a refused token, only while a site may be unconfirmed. |
+| `BlurredProbesTest` | **Narrower**, by design: a tag's single value is now a probe. Numbers and dates still may not be. |
+| `CodeSearchTest` | A blurred answer may now have a note, but none on units. |
+| `LargeReadTest`, on free text | Deleted with the limit that it tested. `CodeSearchTest` still has 1.2 million such series. |
+| The workbench's tests | As strict: they press one more button, and the test of a phone's chart is replaced by one of its new form. |

@@ -94,7 +94,7 @@ final class FhirServerModel {
     return export(-1, false, false);
   }
 
-  /** What the manual advises: the changes, and all Patient and Medication resources. */
+  /** The changes, and all Patient and Medication resources. */
   String deltaSince(int since) {
     return export(since, true, true);
   }
@@ -104,7 +104,7 @@ final class FhirServerModel {
     return export(since, true, false);
   }
 
-  private String export(int since, boolean isDelta, boolean isAsAdvised) {
+  private String export(int since, boolean isDelta, boolean hasShared) {
     boolean drugChanged = Objects.requireNonNull(resources.get("Medication/m")).changedOn > since;
     List<String> lines = new ArrayList<>();
     resources.forEach(
@@ -112,7 +112,7 @@ final class FhirServerModel {
           boolean isSentAlong =
               key.matches("(Patient|Medication)/.*")
                   || (drugChanged && key.startsWith("Medication"));
-          if (!stored.isDeleted && (stored.changedOn > since || (isAsAdvised && isSentAlong))) {
+          if (!stored.isDeleted && (stored.changedOn > since || (hasShared && isSentAlong))) {
             lines.add(stored.text.apply(stored.version));
           } else if (isDelta && stored.changedOn > since) {
             lines.add(Fhir.deletion(key));

@@ -108,7 +108,8 @@ final class FirstLoadOracle {
         || (!hasVersions
             && corrections.stream()
                 .flatMap(it -> Stream.of(it.original, it.sent))
-                .anyMatch(it -> newLike(it).anyMatch(event -> event.localDate() == it.localDate())));
+                .anyMatch(
+                    it -> newLike(it).anyMatch(event -> event.localDate() == it.localDate())));
   }
 
   /** A correction may follow its row to the date or specialty that other rows now give it. */

@@ -15,7 +15,8 @@ import org.halvern.model.Event;
 
 /**
  * Keeps a source up to date with {@link InventedRecords}, by deltas that have only the changes. A
- * load may stop only at a corrected event, at ambiguous input, or where a replacement looks partial.
+ * load may stop only at a corrected event, at ambiguous input, or where a replacement looks
+ * partial.
  */
 final class RecordsStory extends RefreshStory {
   private static final String UPLOAD = "POST /v1/sources/[^/]+/loads";
@@ -172,9 +173,12 @@ final class RecordsStory extends RefreshStory {
     if (run.exitCode() != 0) {
       boolean isAtCorrection = oracle.mayStopAtCorrection() && run.err().contains("correct");
       boolean looksPartial =
-          words.contains("--replace") && run.err().matches("(?s).*(would leave|only what changed).*");
+          words.contains("--replace")
+              && run.err().matches("(?s).*(would leave|only what changed).*");
       boolean isAmbiguous = records.ambiguities().stream().anyMatch(run.err()::contains);
-      assertThat(isAtCorrection || looksPartial || isAmbiguous).as("a stop in %s", story()).isTrue();
+      assertThat(isAtCorrection || looksPartial || isAmbiguous)
+          .as("a stop in %s", story())
+          .isTrue();
       if (isAtCorrection) {
         oracle.noteOverriddenCorrections();
       }

@@ -40,6 +40,11 @@ final class RefreshModelTest {
     return LongStream.range(first, first + Long.getLong("refresh.seeds", 2));
   }
 
+  /** For the formats that share most of their code with OMOP. */
+  static LongStream fewerSeeds() {
+    return System.getProperty("refresh.seeds") == null ? seeds().skip(1) : seeds();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aFhirServer(long seed) throws IOException {
@@ -70,13 +75,13 @@ final class RefreshModelTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("fewerSeeds")
   void medsRecords(long seed) throws IOException {
     tell(seed, MedsRecords::new);
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("fewerSeeds")
   void syntheaRecords(long seed) throws IOException {
     tell(seed, SyntheaRecords::new);
   }
@@ -109,10 +114,8 @@ final class RefreshModelTest {
       for (int step = 0; step < STEPS; step++) {
         if (mayAddSite(step)) {
           server.passDay();
-          // It may stop, since the new site knows nothing of earlier loads.
-          if (load("delta with a new site", export(server.deltaSince(loadedThrough), true))) {
-            compare();
-          }
+          loadDelta(export(server.deltaSince(loadedThrough), true));
+          compare();
           assertThat(load("new site", export(server.whole(), false), "--replace", "--yes"))
               .as(story())
               .isTrue();
@@ -138,7 +141,7 @@ final class RefreshModelTest {
       }
     }
 
-    /** The delta that the manual advises never stops, nor does its repeat. */
+    /** A delta never stops, nor does its repeat. */
     private void loadDelta(Path delta) {
       assertThat(load("delta", delta) && (random.nextInt(4) > 0 || load("repeat", delta)))
           .as(story())
@@ -148,11 +151,7 @@ final class RefreshModelTest {
 
     private void loadChangesAlone() throws IOException {
       server.passDay();
-      if (load("changes alone", export(server.changesSince(loadedThrough), true))) {
-        loadedThrough = server.day();
-      } else {
-        loadDelta(export(server.deltaSince(loadedThrough), true));
-      }
+      loadDelta(export(server.changesSince(loadedThrough), true));
     }
 
     /** An unload erases what the corrected events were, so here each must show that itself. */

@@ -51,6 +51,7 @@ final class RecordsStory extends RefreshStory {
         case 7 -> unloadAndLoadAgain();
         case 8 -> loadAnOldDelta();
         case 9 -> loseTheFolder();
+        case 10 -> loadTwoDeltasInReverse();
         default -> loadDelta();
       }
       assertThat(oracle.faultsOf(sites.events())).as(story()).isEmpty();
@@ -112,6 +113,25 @@ final class RecordsStory extends RefreshStory {
     assertThat(refused.exitCode()).as(story()).isEqualTo(2);
     assertThat(refused.err()).as(story()).contains("--replace");
     save("whole", whole(records.tables()), "--replace");
+  }
+
+  /** Only versions order them. The earlier one may stop, since it cannot always be placed. */
+  private void loadTwoDeltasInReverse() throws IOException {
+    if (!records.hasVersions()) {
+      loadDelta();
+      return;
+    }
+    passDay(4);
+    Path earlier = delta();
+    loadedThrough = records.day();
+    passDay(4);
+    oracle.noteOverriddenCorrections();
+    assertThat(load("later", delta(), "--zone", records.zone, "--yes")).as(story()).isTrue();
+    if (load("earlier", earlier, "--zone", records.zone)) {
+      loadedThrough = records.day();
+    } else {
+      save("whole", whole(records.tables()), "--replace");
+    }
   }
 
   /** Whether or not it stops, it changes nothing. */

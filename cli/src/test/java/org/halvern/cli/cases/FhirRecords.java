@@ -61,7 +61,7 @@ final class FhirRecords extends InventedRecords {
   }
 
   private boolean isThere(Row row, String type, int at) {
-    return has(type.replace("MRN", "Patient"), Character.getNumericValue(row.text().charAt(at)));
+    return has(type.replace("MRN", "Patient"), row.text().charAt(at) - '0');
   }
 
   /** The elements after its id and version. */

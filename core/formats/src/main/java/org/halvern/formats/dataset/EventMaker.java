@@ -76,10 +76,6 @@ final class EventMaker {
         id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
         id = withIdAtFormerAdmission(id, happening, code);
       }
-      Entry visit = happening.reasonFor;
-      if (entry.version != null && visit != null) {
-        id = RowIds.withPrevious(id, RowIds.ofResource(visit.table, visit.rowKey, 0));
-      }
       id = withFormerIds ? FormerIds.addedTo(id, happening, code) : id;
       events.add(event(id, happening, code, start.time(), details));
     }

@@ -26,9 +26,6 @@ final class Happening {
   /** Of a period, the happening that its end is. */
   @Nullable Happening closing;
 
-  /** Of a reason, the row whose first event stands for its visit. */
-  @Nullable Entry reasonFor;
-
   Happening(Entry entry, Fact fact, Fact.Former former, When start) {
     this.entry = entry;
     this.fact = fact;

@@ -54,7 +54,7 @@ final class PreviousIds {
     var ids = new PreviousIds(rows, history);
     List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
     ids.tellOfSuperseded(entries, outcomes);
-    return outcomes;
+    return Reasons.tiedToVisits(outcomes, history.terms().corrections());
   }
 
   private List<Outcome> settleAs(Release release, List<Entry> entries) throws IOException {

@@ -155,6 +155,11 @@ public final class RowIds {
     return joined.toString();
   }
 
+  /** Those of its former ids that a later release derived from a table's row. */
+  public static List<String> formerOfContent(String id) {
+    return WORDS.splitToStream(id).skip(1).filter(word -> word.charAt(0) == OF_CONTENT).toList();
+  }
+
   public static String withoutFirstRelease(String id) {
     return WORDS
         .splitToStream(id)

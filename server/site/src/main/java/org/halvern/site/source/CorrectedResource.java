@@ -226,9 +226,13 @@ final class CorrectedResource {
         hasShifted = true;
       }
     }
+    // A death that has gone, such as a placeholder, stood before the sex.
+    hasShifted |= isDeath(stored) && events.stream().noneMatch(CorrectedResource::isDeath);
     // Release 0.2 stored a corrected event again if its place had changed.
+    String now =
+        best(code, "", ordinal).map(place -> Original.codeOf(events.get(place))).orElse(code);
     if (open.stream().filter(place -> Original.hadCode(events.get(place), code)).count()
-        <= slots.stream().filter(slot -> code.equals(slot.code())).count()) {
+        <= slots.stream().filter(slot -> now.equals(slot.code())).count()) {
       return;
     }
     Optional<Integer> same = best(code, Original.contentOf(stored), ordinal);

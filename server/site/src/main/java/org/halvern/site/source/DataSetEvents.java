@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.dataset.Codes;
@@ -190,19 +191,24 @@ final class DataSetEvents {
   }
 
   /**
-   * An event falls with another of its resource, or a reason with its stay, only until it has been
-   * stored itself.
+   * An event falls with another of its resource only until it has been stored itself. So does a
+   * reason, and only with all the events of its visit.
    */
   private Stream<String> formerIdsInResource(Event sent, Ids ids) {
-    boolean isReason = sent.code().startsWith(Qualifiers.REASON);
+    Predicate<String> isLive =
+        id -> batch.findOwnId(id).filter(row -> !row.event().deleted()).isPresent();
+    if (isReason(sent)) {
+      boolean falls =
+          ids.former().stream().allMatch(id -> corrections.find(batch.finder, id).isPresent())
+              && !isLive.test(ids.stored());
+      return falls ? ids.former().stream() : Stream.empty();
+    }
     return ids.former().stream()
-        .filter(
-            id ->
-                !(isReason || id.startsWith(ids.resource()))
-                    || batch
-                        .findOwnId(ids.stored())
-                        .filter(row -> !row.event().deleted())
-                        .isEmpty());
+        .filter(id -> !id.startsWith(ids.resource()) || !isLive.test(ids.stored()));
+  }
+
+  private static boolean isReason(Event event) {
+    return event.code().startsWith(Qualifiers.REASON);
   }
 
   private @Nullable Event correctionAmong(Stream<String> candidates, Ids ids) {
@@ -248,6 +254,11 @@ final class DataSetEvents {
       findings.keptByTable.addTo(Differences.tableOf(event), 1);
     }
     batch.relyOn(correction);
+    if (isReason(event) && !ids.resource().isEmpty() && ids.former().contains(correction.id())) {
+      // A retraction of release 0.2 does not say what it was, and must not be taken for a reason.
+      batch.compare(request.placeholder(event));
+      return;
+    }
     Original original = corrections.noteMet(batch.finder, correction, event);
     // Under a superseded id, its notice has the mark.
     String mark = correction.id().equals(event.id()) ? original.mark() : "";

@@ -1,0 +1,36 @@
+# Knowing a row by the ids of every release
+
+## The problem
+
+Thirteen kinds of row were read wrongly, and most fixes change what a row gives. The id of a table's event is a hash of its content, and corrections and retractions are stored under ids. So after an upgrade and `--replace`, a mended row would stand beside its correction, or come back from its retraction.
+
+Release 0.3 had solved this once for 0.2: `Mended` marked each place where the rules differed, and a row that met a mark was converted again by the old rules. That had one old release built in, and it ran in every load.
+
+## Options
+
+| Design | Why not, or why |
+| --- | --- |
+| Keep a frozen copy of each release's importers, and run all of them | Exact, and no marks in today's code. But it is about 5,000 lines for each release, and reads every file again. Not built. |
+| Match old and new events at the site, by patient, code and date | The fixes change codes and dates, and the contract forbids matching by a row's key. Not built. |
+| Make ids independent of content | It would change every id, for the sake of the few that change now. Not built. |
+| **A chain of readings** | Chosen. Only the rules that changed are kept, and only rows that meet one are read again. |
+
+## What was built
+
+- `formats.earlier` holds `Mended` and the rules that were replaced whole: `MedsCodesOf03`, `TextResultsOf03` and `RowCodesOf03`. Small differences stay at their marks, `Mended.in03` and `Mended.in04`.
+- A row gets a reading for each release that differed. `PreviousIds` ties 0.3's events to 0.2's, exactly as 0.3 did, and today's to 0.3's. So no rule compares today with 0.2, and a further release adds one link.
+- An event carries its former ids to the site. Where they do not all fit into 256 characters, those with a correction go first.
+- A first load of a source, at sites with no corrections, reads each row once and computes no old rule.
+- A FHIR event's id is its place in its resource, so FHIR needs no second reading. What matters there is that places stay: a visit's reasons come after its other events. A correction is matched by its code, which now also accepts the other of `CPT4` and `HCPCS`.
+
+## What went wrong
+
+- **A reason fell with its visit's first event.** Correcting only an admission's time then lost the visit's reasons for good. A reason of a ward also named its stay's admission, and the site recorded the reason as what a retraction of 0.2 had been. The next load brought that admission back. Now a reason falls only with all events of its visit, and is never recorded as another event's original.
+- **A placeholder death moved the sex.** Without that death the sex has another place, and a retraction of 0.2 knows only the place. The site now takes a death that has gone as a sign that places have shifted.
+- **One code under both names of HCPCS** became one event. With only one of the two retracted, the first reload kept it and the second dropped it.
+
+None of the three showed in a test that corrected or retracted all of a patient's events. They were found by correcting one event at a time with the released commands, and loading twice.
+
+## Cost
+
+A corrected event keeps its corrected fields under its old code. Events that are new to its row, such as the standard code of `LOINC//718-7`, are left out with it, since they would carry the uncorrected value. Send such a correction again under the new code if queries should find it there.

@@ -18,14 +18,15 @@ final class VisitReasonsTest {
   @Test
   void aNewReasonFallsOnlyWithAllEventsOfItsVisit(@TempDir Path folder) throws IOException {
     try (var sites = new Hospitals(folder)) {
-      sites.load(sites.fhir(stays(""))).succeeded();
+      sites.load(export(sites, stays(""))).succeeded();
       for (Event event : sites.events()) {
         if (event.patient().equals("all") || event.code().equals("ADT:admission")) {
           sites.write("a", retraction(event));
         }
       }
       Path export =
-          sites.fhir(
+          export(
+              sites,
               stays(",'reasonCode':[{'coding':[{'system':'http://loinc.org','code':'1-1'}]}]"));
       for (int load = 0; load < 2; load++) {
         sites.load(export, "--replace").succeeded();
@@ -34,6 +35,10 @@ final class VisitReasonsTest {
         assertThat(sites.with("ADT:discharge")).containsExactly("one 2020-01-09");
       }
     }
+  }
+
+  private static Path export(Hospitals sites, List<String> resources) throws IOException {
+    return sites.folder("all.ndjson", Fhir.lines(resources));
   }
 
   /** For each patient a stay, and a ward within it that gives no other event. */

@@ -3,7 +3,9 @@ package org.halvern.formats.dataset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import org.halvern.formats.dataset.History.Outcome;
 
 /**
  * Orders the rows of stays that have no key, so that a tie between them is settled alike whichever
@@ -17,15 +19,17 @@ final class KeylessStays {
 
   private KeylessStays() {}
 
-  /** Of one patient's rows. */
-  static List<Entry> inOrder(List<Entry> rows) {
+  /** Settles one patient's rows. Each outcome has the place of its row. */
+  static List<Outcome> settle(List<Entry> rows, History history) {
     if (!mayMatter(rows)) {
-      return rows;
+      return history.settle(rows);
     }
     List<Entry> ordered = new ArrayList<>(rows.size());
     rows.stream().filter(KeylessStays::isLoose).sorted(DISCHARGES_FIRST).forEach(ordered::add);
     rows.stream().filter(row -> !isLoose(row)).forEach(ordered::add);
-    return ordered;
+    var outcomes = new IdentityHashMap<Entry, Outcome>(rows.size());
+    history.settle(ordered).forEach(outcome -> outcomes.put(outcome.entry(), outcome));
+    return rows.stream().map(outcomes::get).toList();
   }
 
   static boolean mayMatter(List<Entry> rows) {

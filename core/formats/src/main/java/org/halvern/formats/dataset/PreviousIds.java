@@ -49,7 +49,7 @@ final class PreviousIds {
   static List<Outcome> settle(Rows rows, History history) throws IOException {
     List<Entry> entries = rows.copy();
     if (!history.terms().mayMeetEarlierReadings()) {
-      return history.settle(KeylessStays.inOrder(entries));
+      return KeylessStays.settle(entries, history);
     }
     var ids = new PreviousIds(rows, history);
     List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
@@ -108,7 +108,7 @@ final class PreviousIds {
 
   private List<Outcome> settleAlone(Release release, List<Entry> entries) {
     if (release == Release.CURRENT) {
-      return history.settle(KeylessStays.inOrder(entries));
+      return KeylessStays.settle(entries, history);
     }
     // In release 0.2, two spellings of one pseudonym were two patients.
     Map<String, List<Entry>> patients = new LinkedHashMap<>();

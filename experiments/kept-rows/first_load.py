@@ -3,6 +3,7 @@
 usage: first_load.py DATA_SET WORK_FOLDER FIRST_PORT ROUNDS HALVERN...
 With DELTA in the environment, that folder is then loaded with --add.
 """
+
 import os
 import resource
 import shutil
@@ -18,8 +19,9 @@ def size(folder: Path) -> int:
 
 def nameless_bytes(pid: int) -> int:
     try:
-        return sum(link.stat().st_size for link in Path(f"/proc/{pid}/fd").iterdir()
-                   if "halvern-load" in os.readlink(link))
+        return sum(
+            link.stat().st_size for link in Path(f"/proc/{pid}/fd").iterdir() if "halvern-load" in os.readlink(link)
+        )
     except OSError:
         return 0
 
@@ -34,9 +36,11 @@ def timed(*command: object) -> str:
         time.sleep(0.1)
     after = resource.getrusage(resource.RUSAGE_CHILDREN)
     cpu = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
-    return (f"exit {process.returncode}, {time.monotonic() - start:.1f} s, command {cpu:.0f} s of CPU, "
-            f"{temporary >> 20} MiB temporary, load average {os.getloadavg()[0]:.0f}; "
-            + process.communicate()[0].strip().split("\n")[-1])
+    return (
+        f"exit {process.returncode}, {time.monotonic() - start:.1f} s, command {cpu:.0f} s of CPU, "
+        f"{temporary >> 20} MiB temporary, load average {os.getloadavg()[0]:.0f}; "
+        + process.communicate()[0].strip().split("\n")[-1]
+    )
 
 
 def main() -> None:
@@ -44,8 +48,26 @@ def main() -> None:
     cluster = Path(work) / "cluster"
     for _ in range(int(rounds)):
         for halvern in builds:
-            subprocess.run([halvern, "up", "--dir", cluster, "--sites", "a", "--replicas", "1", "--ledgers", "1",
-                            "--gateways", "1", "--first-port", port], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(
+                [
+                    halvern,
+                    "up",
+                    "--dir",
+                    cluster,
+                    "--sites",
+                    "a",
+                    "--replicas",
+                    "1",
+                    "--ledgers",
+                    "1",
+                    "--gateways",
+                    "1",
+                    "--first-port",
+                    port,
+                ],
+                check=True,
+                stdout=subprocess.DEVNULL,
+            )
             try:
                 load = [halvern, "load", "--dir", cluster, "--site", "a"]
                 print(halvern, timed(*load, data), flush=True)

@@ -2,8 +2,10 @@
 
 Usage: rates.py FOLDER[:YEAR]...   With a year, the first site falls silent at its start.
 Each folder has one SITE.csv.gz for each site, from `export` or `generate`.
-A cell is the share of the codes with 20 patients that get a note, and then the share of all events that those codes have.
+A cell is the share of the codes with 20 patients that get a note, and then the share of all events that those
+codes have.
 """
+
 import sys
 from pathlib import Path
 
@@ -27,8 +29,10 @@ SILENT = {
             ", a tenth, 10 patients": f"AND later * 10 < last{months} / least(span, {months}) * gap AND patients >= 10",
         }.items()
     },
-    "last 6, a tenth, 20 patient-months seen": "last6 / least(span, 6) * gap >= 20 AND visits6 >= 20 AND later * 10 < last6 / least(span, 6) * gap",
-    "last 6, a tenth, patient-months": "least(visits6, visits6 / least(span, 6) * gap) >= 20 AND later * 10 < last6 / least(span, 6) * gap",
+    "last 6, a tenth, 20 patient-months seen": "last6 / least(span, 6) * gap >= 20 AND visits6 >= 20 AND later"
+    " * 10 < last6 / least(span, 6) * gap",
+    "last 6, a tenth, patient-months": "least(visits6, visits6 / least(span, 6) * gap) >= 20 AND later * 10 <"
+    " last6 / least(span, 6) * gap",
 }
 LACKING = {
     "pooled rate, 20": "patients * 10 < predicted AND predicted >= 20",
@@ -47,8 +51,10 @@ def rates(folder: str, stop: str = "9999") -> dict[str, str]:
     CREATE TABLE e AS SELECT filename site, patient, code, time[:4]::INT * 12 + time[6:7]::INT - 1 AS m
       FROM read_csv('{folder}/*.csv.gz', filename = true, all_varchar = true) WHERE code IS NOT NULL;
     DELETE FROM e WHERE site = (SELECT min(site) FROM e) AND m >= {stop} * 12;
-    CREATE TABLE codes AS SELECT code, count(*) weight, 11 + hash(code) % 11 k FROM e GROUP BY 1 HAVING count(DISTINCT patient) >= 20;
-    CREATE TABLE held AS SELECT site, code, count(DISTINCT patient) patients FROM e JOIN codes USING (code) GROUP BY ALL;
+    CREATE TABLE codes AS SELECT code, count(*) weight, 11 + hash(code) % 11 k FROM e GROUP BY 1 HAVING
+      count(DISTINCT patient) >= 20;
+    CREATE TABLE held AS SELECT site, code, count(DISTINCT patient) patients FROM e JOIN codes USING (code)
+      GROUP BY ALL;
     CREATE TABLE months AS SELECT *, median(n) OVER (PARTITION BY site, code) median FROM
       (SELECT site, code, k, m, count(*) n, count(DISTINCT patient) p FROM e JOIN codes USING (code)
        WHERE m <= year(today()) * 12 + month(today()) - 1 GROUP BY ALL);
@@ -73,7 +79,9 @@ def rates(folder: str, stop: str = "9999") -> dict[str, str]:
     """)
     rules = {f"silent: {name}": f"steady WHERE gap >= 2 AND {rule}" for name, rule in SILENT.items()}
     for run in (1, 3, 4, 6):
-        rules[f"silent: blurred, {run} months in a row"] = f"crowded WHERE gap >= 2 AND list_has_all(ms, range(last - {run - 1}, last))"
+        rules[f"silent: blurred, {run} months in a row"] = (
+            f"crowded WHERE gap >= 2 AND list_has_all(ms, range(last - {run - 1}, last))"
+        )
     rules |= {f"lacking: {name}": f"shares WHERE {rule}" for name, rule in LACKING.items()}
     cells = {"codes": str(db.sql("SELECT count(*) FROM codes").fetchone()[0])}
     for name, noted in rules.items():

@@ -147,7 +147,10 @@ final class PreviousIds {
       List<Event> same =
           where(previous, old -> EventFields.composed(old.code()).equals(event.code()));
       List<Event> others = joints.givenByOthers(row.entry(), event, !same.isEmpty());
-      if (same.isEmpty()) {
+      if (same.isEmpty() && others.isEmpty() && endsStandingStay(event, previous)) {
+        events.add(event);
+        continue;
+      } else if (same.isEmpty()) {
         same = where(recoded, old -> columnOf(old).equals(columnOf(event)));
       }
       // An event that is new to its row must not bring back what was retracted of that row.
@@ -159,6 +162,13 @@ final class PreviousIds {
       events.add(event.withId(withCounterparts(event.id(), counterparts)));
     }
     return new Outcome(row.entry(), events, row.byHash());
+  }
+
+  /** Whether it is the discharge of a stay that had none, and that was not wholly corrected. */
+  private boolean endsStandingStay(Event event, List<Event> previous) {
+    return event.code().equals(Codes.DISCHARGE)
+        && previous.stream().anyMatch(old -> old.code().equals(Codes.STAY))
+        && !previous.stream().map(Event::id).allMatch(history.terms().corrections()::mayConcern);
   }
 
   private String withCounterparts(String id, Stream<String> counterparts) {

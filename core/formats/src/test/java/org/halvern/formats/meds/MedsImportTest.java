@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.halvern.formats.Imported;
 import org.halvern.formats.ParquetFiles;
+import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,17 @@ class MedsImportTest {
           .map(event -> event.details().visit())
           .containsExactly("0");
     }
+  }
+
+  @Test
+  void aDischargeThatRelease03DidNotPairFallsWithNoOtherEvent() throws IOException, SQLException {
+    ParquetFiles.write(
+        folder.resolve("data/0.parquet"),
+        "SELECT 1 AS subject_id, DATE '2020-01-01' AS time, unnest(['DISCHARGE', 'ADMISSION']) AS code");
+    assertThat(Imported.from(folder).siteOfEvent().keySet())
+        .filteredOn(event -> !RowIds.formerOfContent(event.id()).isEmpty())
+        .map(Event::code)
+        .containsExactlyInAnyOrder("ADT:stay", "ADMISSION");
   }
 
   @Test

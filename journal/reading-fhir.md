@@ -45,10 +45,9 @@ For the CSV, reading is about a third of that; settling patients and saving at t
 - **`plan` is a proposal unless the patient reported it**, since US Core writes self-prescribed drugs so.
 - **`seealso` and `refer` do not merge.** They name the same person, but both records stay valid, and the ids are the network's pseudonyms: dropping one would cut its ties to other sites.
 - **Nothing in a resource says which server is the export's own.** Treating every absolute reference as foreign would drop whole exports. [The load asks for evidence](deltas.md).
-- **A resource that cannot be read is not a deletion.** A skipped resource takes back its earlier version, which is right for `entered-in-error`. For an order whose Medication a delta left out, it would have erased the drug.
-  Such a resource takes nothing back, and if the manifest says `_since`, the load stops and asks for the Medications. A missing Location does not stop it, because many exports have none at all.
+- **A missing Medication stops the load, and a missing Location does not.** An order without its drug would drop out of cohorts unseen, and many exports have no Locations at all.
 - **An observation's `focus` makes it somebody else's only if it is a person.** Cancer staging puts the patient's own tumor there.
-- **A death with no date in a delta** would fall just after the birth, since the load knows nothing else. There the record's `lastUpdated` is the earliest that it can be put, unless the site has the patient's events.
+- **A death with no date in a source of Patients alone** would fall just after the birth. There the record's `lastUpdated` is the earliest that it can be put.
 
 ## The rules in full
 
@@ -78,8 +77,7 @@ If references name several servers, or one beside relative references, the expor
 `replaced-by` and `replaces` file a merged record's events under the surviving id. `seealso` and `refer` leave both pseudonyms in use.
 
 **Versions.** If one load has a resource twice, the higher `versionId` counts, then the later `lastUpdated`, then a deletion, then the later line. Different copies in two files that nothing orders stop the load.
-An export that needs a Medication or a Patient stops if it has none at all, or if its manifest says `_since`; `--yes` loads the rest. If one is missing among others, the report names the gap, unless [an earlier load had more](../docs/loading-again.md#deltas).
-A resource that cannot be read takes back nothing of an earlier load.
+A resource that needs a Medication or a Patient which no load had stops the load. With `--yes` it is [kept](keeping-fhir-resources.md), and gives its events once that comes.
 
 **Tags.** `table` is the type, or the container's. `type` is the category, or an encounter's class. The others are `status` (a condition's `verificationStatus`), `version`, `result`, `unit`, `interpretation`,
 `range_low` and `range_high` (if there is one normal range), `days_supply`, `relation`, and an encounter's `specialty`, `care_site` and `disposition`.

@@ -70,9 +70,19 @@ class SpelledByEarlierReleasesTest {
 
   /** 0.2.0 loaded a FHIR Condition of a patient with accents apart. */
   @Test
-  void aDeltaAddsToTheStoredPatient() {
+  void aDeltaAddsToTheStoredPatient() throws IOException {
+    assertThat(CLUSTER.run("load", "--site", "a", input("delta")).expect(2).err())
+        .contains("one whole extract");
+    String whole =
+        """
+        {"resourceType":"Condition","id":"first","subject":{"reference":"Patient/Rene\u0301"},\
+        "onsetDateTime":"2000-01-01","code":{"coding":[{"system":"http://snomed.info/sct","code":"1"}]}}""";
+    CLUSTER
+        .run("load", "--site", "a", CLUSTER.file("whole.ndjson", whole), "--replace")
+        .succeeded();
     CLUSTER.run("load", "--site", "a", input("delta")).succeeded();
 
+    assertThat(rowsWith("SNOMED:1")).isEqualTo(1);
     assertThat(members("\"SNOMED:1\" THEN \"SNOMED:2\"")).containsExactly("Ren\u00e9");
   }
 

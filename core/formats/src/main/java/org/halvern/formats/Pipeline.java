@@ -51,8 +51,12 @@ public final class Pipeline<T> implements AutoCloseable {
    * @param maxSize of all unfinished batches. One that is larger has the heap to itself
    */
   public Pipeline(String name, long maxSize, Sink<T> sink) {
+    this(name, WORKERS, maxSize, sink);
+  }
+
+  public Pipeline(String name, int workerCount, long maxSize, Sink<T> sink) {
     ThreadFactory threads = Thread.ofPlatform().name(name + "-", 1).daemon().factory();
-    workers = Executors.newFixedThreadPool(WORKERS, threads);
+    workers = Executors.newFixedThreadPool(workerCount, threads);
     taker = Executors.newSingleThreadExecutor(threads);
     this.maxSize = maxSize;
     this.sink = sink;

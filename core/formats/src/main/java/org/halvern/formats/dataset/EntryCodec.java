@@ -142,9 +142,7 @@ final class EntryCodec {
     entry.formerOrigin = in.readString();
     entry.formerPatient = in.readString();
     entry.version =
-        in.readBool()
-            ? new ResourceVersion(in.readInt64(), in.readInt64(), in.readBool(), false)
-            : null;
+        in.readBool() ? new ResourceVersion(in.readInt64(), in.readInt64(), in.readBool()) : null;
     readWords(in).forEach(entry::note);
     entry.tags = readWords(in);
     for (int left = in.readUInt32(); left > 0; left--) {

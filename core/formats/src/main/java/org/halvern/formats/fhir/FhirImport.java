@@ -126,20 +126,13 @@ public final class FhirImport {
   }
 
   private void stage() throws IOException {
+    record Unconverted(JsonNode whole, @Nullable Staged staged) {}
     export.read(
         _ -> true,
         Resources::reads,
-        (resource, file) ->
-            new Read(
-                Elements.type(resource),
-                "",
-                ifNeeded(resource),
-                staged(resource, file),
-                List.of(),
-                false,
-                ""),
+        (resource, file) -> new Unconverted(ifNeeded(resource), staged(resource, file)),
         (read, place) -> {
-          if (read.staged != null && isChosen(read, place)) {
+          if (read.staged != null && isChosen(read.whole, place)) {
             kept.stage(read.staged);
           }
         });
@@ -159,8 +152,8 @@ public final class FhirImport {
         : MissingNode.getInstance();
   }
 
-  private boolean isChosen(Read read, Place place) {
-    return read.whole.isMissingNode() || copies.counts(read.whole, place);
+  private boolean isChosen(JsonNode whole, Place place) {
+    return whole.isMissingNode() || copies.counts(whole, place);
   }
 
   private void learn() throws IOException {
@@ -211,6 +204,10 @@ public final class FhirImport {
         (resource, file) -> read(resource, file, resources),
         this::take);
 
+    convertKept(hasHistory);
+  }
+
+  private void convertKept(boolean hasHistory) throws IOException {
     Map<Notation, Resources> byNotation = new ConcurrentHashMap<>();
     kept.read(
         _ -> true,
@@ -270,7 +267,7 @@ public final class FhirImport {
   private void take(Read read, Place place) throws IOException {
     if (read.type.equals(Bundles.TYPE)) {
       return;
-    } else if (!isChosen(read, place)) {
+    } else if (!isChosen(read.whole, place)) {
       if (read.holdsEvents) {
         copies.requireOutdated(read.whole, place, patients);
       } else if (References.KEPT.containsKey(read.type)) {

@@ -17,6 +17,7 @@ import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.StagedRow;
 import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,7 +234,7 @@ final class KeptResources implements AutoCloseable {
           List<T> results = new ArrayList<>();
           for (KeptCopy kept : KeptCopy.among(store.rowsOf(owner))) {
             if (kept.load() != load && !kept.isStub() && isWanted.test(kept.type())) {
-              results.add(conversion.apply(kept, kept.resource()));
+              results.add(converted(kept, conversion));
             }
           }
           synchronized (this) {
@@ -246,6 +247,18 @@ final class KeptResources implements AutoCloseable {
       store.forEachOwner(reading);
     } else if (!owners.isEmpty()) {
       store.forEachOwner(owners, reading);
+    }
+  }
+
+  /** One that lacked its Medication or Patient may show a fault only once that has come. */
+  private static <T> T converted(KeptCopy kept, BiFunction<KeptCopy, JsonNode, T> conversion) {
+    try {
+      return conversion.apply(kept, kept.resource());
+    } catch (Refusal fault) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "%s of an earlier load cannot be read: %s. Put its mended version or its deletion beside this export's files"
+              .formatted(kept.key().isEmpty() ? kept.type() : kept.key(), fault.getMessage()));
     }
   }
 

@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what a resource becomes
  */
 final class Ndjson<T> {
+  /** More than for a table, since each resource is also trimmed. */
+  private static final int WORKERS = Math.min(Runtime.getRuntime().availableProcessors(), 10);
 
-  private static final int MAX_CHARS_AHEAD = 4 * Pipeline.WORKERS * ResourceBatches.BATCH_CHARS;
+  private static final int MAX_CHARS_AHEAD = 4 * WORKERS * ResourceBatches.BATCH_CHARS;
 
   private static final Pattern TYPE_NAME = Pattern.compile("([A-Z][a-z]{1,20}){1,6}");
   private static final ObjectReader JSON = new ObjectMapper().readerFor(JsonNode.class);
@@ -72,7 +74,7 @@ final class Ndjson<T> {
   /** Reads every resource. No conversion is running once this has ended. */
   void read(Charset encoding) throws IOException {
     try (InputStream bytes = Files.newInputStream(file);
-        var pipeline = new Pipeline<Parsed<T>>("parse", MAX_CHARS_AHEAD, this::take)) {
+        var pipeline = new Pipeline<Parsed<T>>("parse", WORKERS, MAX_CHARS_AHEAD, this::take)) {
       IOException unreadable = addBatches(bytes, encoding, pipeline);
       pipeline.finish();
       if (unreadable != null) {

@@ -2,6 +2,7 @@ package org.halvern.formats.fhir;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
@@ -118,6 +119,16 @@ class KeptResourcesTest {
     other.load(Mode.UNSAID, PATIENT.formatted("q", dead), PATIENT.formatted("p", dead));
     assertThat(one.dates("PERSON:death")).hasSize(1);
     assertThat(one.events()).containsExactlyInAnyOrderElementsOf(other.events());
+  }
+
+  @Test
+  void aKeptResourceThatCannotBeReadIsNamed() throws IOException {
+    var source = new LoadedSource(folder);
+    source.load(
+        Mode.UNSAID,
+        "{'resourceType':'MedicationRequest','id':'o','subject':{'reference':'Patient/p'},'authoredOn':'soon','medicationReference':{'reference':'Medication/m'}}");
+    assertThatThrownBy(() -> source.load(Mode.UNSAID, "{'resourceType':'Medication','id':'m'}"))
+        .hasMessageContaining("MedicationRequest/o of an earlier load cannot be read");
   }
 
   @Test

@@ -147,7 +147,7 @@ final class PreviousIds {
       List<Event> same =
           where(previous, old -> EventFields.composed(old.code()).equals(event.code()));
       List<Event> others = joints.givenByOthers(row.entry(), event, !same.isEmpty());
-      if (same.isEmpty() && others.isEmpty() && endsStandingStay(event, previous)) {
+      if (same.isEmpty() && others.isEmpty() && endsOpenStay(event, previous)) {
         events.add(event);
         continue;
       } else if (same.isEmpty()) {
@@ -164,11 +164,13 @@ final class PreviousIds {
     return new Outcome(row.entry(), events, row.byHash());
   }
 
-  /** Whether it is the discharge of a stay that had none, and that was not wholly corrected. */
-  private boolean endsStandingStay(Event event, List<Event> previous) {
+  /**
+   * Whether it is the discharge of a stay that had none. The ids of that open stay may be today's
+   * too, from before a delta brought its discharge.
+   */
+  private static boolean endsOpenStay(Event event, List<Event> previous) {
     return event.code().equals(Codes.DISCHARGE)
-        && previous.stream().anyMatch(old -> old.code().equals(Codes.STAY))
-        && !previous.stream().map(Event::id).allMatch(history.terms().corrections()::mayConcern);
+        && previous.stream().anyMatch(old -> old.code().equals(Codes.STAY));
   }
 
   private String withCounterparts(String id, Stream<String> counterparts) {

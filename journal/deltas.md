@@ -1,5 +1,7 @@
 # Deltas that lack what they refer to
 
+The memos and most of the stops below have since given way to [kept rows](kept-rows.md).
+
 A re-sent FHIR encounter lost its transfer to intensive care if the delta had no Location. An undated diagnosis was skipped if its visit had come earlier. A ward became a second admission, and an OMOP stay that had ended since the last
 load stayed open beside its new self. Each gave a short or a long cohort, marked complete. The cases are `cli/src/test/cases/delta-*`.
 

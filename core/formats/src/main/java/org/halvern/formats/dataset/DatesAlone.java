@@ -57,12 +57,6 @@ public final class DatesAlone {
     happenings.forEach(order::settleEnd);
   }
 
-  /** The event as a date alone on that local date, as near to that time as it can be. */
-  public static Event movedTo(Event event, long date, long time) {
-    When when = at(When.day(date), time);
-    return event.at(when.time(), event.details().withDating(EventMaker.dayShift(when), true));
-  }
-
   /** The last local date that the event shows the patient alive on. */
   public static long lastDateOf(Event event) {
     End end = event.details().end();
@@ -72,12 +66,6 @@ public final class DatesAlone {
     }
     long written = dateIn(event, Tags.WRITTEN_END);
     return written < SoundDates.YEAR_3000 ? max(start, written) : start;
-  }
-
-  /** The last instant that a death with no date must follow. */
-  public static long lastTimeOf(Event event) {
-    End end = event.details().end();
-    return end == null || end.isOpen() || end.dateAlone() ? event.time() : end.time();
   }
 
   private static long dateIn(Event event, String tag) {

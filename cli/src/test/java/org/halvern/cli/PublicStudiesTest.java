@@ -57,7 +57,7 @@ class PublicStudiesTest {
             "visits.csv",
             "code,kind\n8870,inpatient\n8870,emergency\n8883,inpatient\n581385,inpatient\n");
     CLUSTER.run("load", "--deal", "--visits", visits, MIMIC).succeeded();
-    CLUSTER.run("load", "--deal", SYNTHEA).succeeded();
+    CLUSTER.run("load", "--deal", SYNTHEA, "--source", "synthea").succeeded();
   }
 
   @Test

@@ -149,11 +149,23 @@ final class KeptRowsTest {
   @Test
   void aConceptCountsAsItsLastRowSays() throws IOException {
     load(conditions("1,SNOMED,1\n", "1,p1,1", "2,p2,2")).succeeded();
-    load(conditions("2,SNOMED,2\n", "3,p1,2"), "--add").succeeded();
+    assertThat(load(conditions("2,SNOMED,2\n", "3,p1,2"), "--add").succeeded().out())
+        .contains("earlier rows, for 1 of");
 
     assertThat(sites.events("a"))
         .extracting(event -> event.patient() + " " + event.code())
         .containsExactlyInAnyOrder("p1 SNOMED:1", "p1 SNOMED:2", "p2 SNOMED:2");
+  }
+
+  @Test
+  void anotherSystemsConceptsAndProvidersChangeNoEarlierRowUnasked() throws IOException {
+    load(seenBy(7, "1,p1")).succeeded();
+
+    assertThat(load(seenBy(8, "1,p2")).expect(2).err()).contains("another specialty", "--source");
+    assertThat(load(conditions("1,LOCAL,x\n", "1,p2,1")).expect(2).err())
+        .contains("concept 1 another code", "--source");
+    load(seenBy(7, "1,p2")).succeeded();
+    assertThat(sites.with("SNOMED:1")).containsExactly("p1 2024-01-01", "p2 2024-01-01");
   }
 
   @Test

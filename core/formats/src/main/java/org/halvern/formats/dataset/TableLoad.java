@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.dataset.RowMerge.Merged;
@@ -48,6 +50,7 @@ public final class TableLoad {
   /** Whether the load's rows are all that counts, so that they need be read only once. */
   private final boolean standsAlone;
 
+  private final LongAdder recodedPatients = new LongAdder();
   private @Nullable Marks changedLookUps;
 
   /**
@@ -104,6 +107,14 @@ public final class TableLoad {
     TableFormat before = earlier.make(intake.visitMap().asBefore());
     var asBefore = new TableReader(before, cells, intake.history(before.relate()));
     refreshAll(reader, asBefore);
+    if (recodedPatients.sum() > 0) {
+      intake.warn(
+          String.format(
+              Locale.ROOT,
+              "This load's concepts, providers or kinds of visits also change the codes or tags of earlier rows, for %,d of the source's patients whom it does not have."
+                  + " A code such as OMOP:<concept_id> may now be spelled by its vocabulary.",
+              recodedPatients.sum()));
+    }
     stops.tell(intake.declared(), List.copyOf(intake.tallies().keySet()));
   }
 
@@ -187,11 +198,12 @@ public final class TableLoad {
 
     List<Outcome> outcomes = reader.settle(rows);
     if (merged.stream().anyMatch(row -> row.was() >= 0)) {
+      List<Outcome> before = asBefore.settle(kept);
+      if (staged.isEmpty() && mode != Mode.REPLACE) {
+        noteRecoded(before, outcomes);
+      }
       carried.carry(
-          asBefore.settle(kept),
-          outcomes,
-          place -> merged.get(place).was(),
-          intake.terms().corrections());
+          before, outcomes, place -> merged.get(place).was(), intake.terms().corrections());
     }
     for (int place = 0; place < rows.size(); place++) {
       StagedRow read = merged.get(place).staged();
@@ -206,6 +218,20 @@ public final class TableLoad {
     }
     store.keep(patient, rows);
     return merged;
+  }
+
+  /** For a patient whose rows are the same in both. */
+  private void noteRecoded(List<Outcome> before, List<Outcome> after) {
+    for (int place = 0; place < before.size(); place++) {
+      if (!ownIds(before.get(place)).equals(ownIds(after.get(place)))) {
+        recodedPatients.increment();
+        return;
+      }
+    }
+  }
+
+  private static List<String> ownIds(Outcome row) {
+    return row.events().stream().map(event -> RowIds.own(event.id())).toList();
   }
 
   /** A delta's new row may be a corrected one that it does not have as it was. */

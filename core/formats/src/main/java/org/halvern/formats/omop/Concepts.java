@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -175,6 +176,14 @@ final class Concepts {
                 !Objects.equals(codes.get(id), earlier.codes.get(id))
                     || !code(id).equals(earlier.code(id))
                     || reusesCode(id) != earlier.reusesCode(id));
+  }
+
+  /** The lowest id to which an earlier load gave another code. */
+  Optional<Long> recodedSince(Map<String, String> kept) throws IOException {
+    var earlier = new Concepts(kept, List.of());
+    return earlier.used.stream()
+        .filter(id -> earlier.codes.containsKey(id) && !earlier.codes.get(id).equals(codes.get(id)))
+        .min(Long::compare);
   }
 
   private @Nullable String lookUp(long id) {

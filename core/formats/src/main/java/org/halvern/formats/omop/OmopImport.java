@@ -103,6 +103,14 @@ public final class OmopImport {
     try (var providers = new Providers();
         var earlierProviders = new Providers()) {
       providers.read(store, /* isBefore= */ false);
+      if (intake.terms().mode() == Mode.UNSAID) {
+        concepts
+            .recodedSince(keptConcepts)
+            .ifPresent(id -> stopAt("the concept " + id + " another code"));
+        if (providers.contradictEarlier(store)) {
+          stopAt("a provider another specialty");
+        }
+      }
       var visits = new Visits(concepts, kinds, intake.visitMap());
       tables.read(
           new OmopRules(concepts, providers, visits, intake.siteChooser(), hasPersons).format(),
@@ -110,6 +118,16 @@ public final class OmopImport {
     }
     intake.whileSettling(() -> SharedRows.keep(store, CONCEPTS, concepts.used(), _ -> {}));
     SharedRows.keep(store, VISIT_KINDS, kinds.used(), _ -> {});
+  }
+
+  /** Two systems may each have given one id a meaning of their own. */
+  private void stopAt(String change) {
+    intake
+        .declared()
+        .stop(
+            ("this load gives %s than an earlier load of the source did, which changes that load's events too."
+                    + " If it is another system's data, give it its own --source; if it is a delta, give --add")
+                .formatted(change));
   }
 
   private void keepProviders(TableLoad tables, boolean hadProviders) throws IOException {

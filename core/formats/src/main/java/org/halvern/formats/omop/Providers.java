@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.kept.RowStore;
@@ -39,6 +40,21 @@ final class Providers implements AutoCloseable {
           });
       rows.merge(changed);
     }
+  }
+
+  /** Whether the load gives a provider another specialty than an earlier one did. */
+  boolean contradictEarlier(RowStore store) throws IOException {
+    var differs = new AtomicBoolean();
+    SharedRows.forEach(
+        store,
+        TABLE,
+        /* isBefore= */ true,
+        (id, text) -> {
+          if (specialtyOf(id) != Long.parseLong(text)) {
+            differs.set(true);
+          }
+        });
+    return differs.get();
   }
 
   /** Those of earlier loads stay, though all else is replaced. */

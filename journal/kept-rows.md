@@ -67,8 +67,23 @@ So a touched patient is read twice, from the old rows with the old look-ups too.
 - **That the second reading is needed only where a site has corrections.** A test of a known bug began to pass, for the wrong reason: a death with no date now gets a new id with each delta, and a correction from last week's export was stored beside it. The old id must be refused, so every delta reads twice.
 - **That the site's stop for a changed corrected row would go on working.** It looked for a corrected row that the delta lacks, and with kept rows none is ever lacking. Events that come only from kept rows now carry a mark.
 - **That the order of rows does not matter.** Shuffling public data sets had changed no event. The model test found ties between MEDS rows, which have no key, that the order of the file decided.
+- **That one source is one system.** Two public data sets under the default name now shared their concepts. The second listed two that the first had not, and a query by `OMOP:id` lost 5 of 17 patients. One load of both would do the same, but the load now says so. With no option it stops if it contradicts a listed concept or a specialty.
 - **That grouping rows a second time costs little.** Encoding and compressing them on the one thread that takes rows made reading 2 million take 14 s in place of 8.5 s. Both now run on other threads.
 
 ## What it costs
 
-COSTS
+All of this ran on a shared machine with 32 cores and a load average of 30 to 120, so only sizes and processor times mean much. **The bound of a fifth on a first load's time is not yet shown.**
+
+`experiments/kept-rows/first_load.py` loaded 10.4 million rows of OMOP into one replica:
+
+| Build | Load average | Seconds | The command's processor seconds | Temporary MiB |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 43 | 230 | 332 | 2,733 |
+| 0.3.0 | 95 | 471 | 459 | 2,734 |
+| Kept rows, still encoded on one thread | 59 | 320 | 446 | 2,073 |
+
+The site stored 2,786 MiB, and the folder kept 363. Temporary files shrank because the piles are now compressed.
+
+A delta of 156,000 rows for 2% of the patients took the command 17 s. **The site had not finished it after three and a half minutes**, when it was stopped.
+This data lies in some 475 segments, where looking up one id takes about half a millisecond, and a delta now sends every event of its patients, not only the new ones.
+So a delta costs by the patients whom it touches. The cure is at the site, which scans those patients' rows anyway and could compare with them, or in fewer segments.

@@ -2,7 +2,7 @@
 
 **The problem.** A site judged each delta against its stored events, with a rule for each way in which one row explains another. That took 27 classes and 16 reasons to stop, and two known issues were still silently wrong. Now the command derives each touched patient afresh, and the site only replaces them.
 
-**The list travels among the events.** The order is JSON of at most 32 MiB, which a list of millions would pass. As events, the names share the stream's dictionary, and the site keeps a bitmap and two sets of hashes. The site refuses an event of an unlisted patient, since that patient's old events would stay beside it.
+**The list travels among the events.** The order is JSON of at most 32 MiB, which a list of millions would pass. As events, the names share the stream's dictionary, and the site keeps a bitmap and two sets of hashes. The site refuses an event of an unlisted patient, since that patient's old events would stay beside it. At first the list counted toward the site's room for new patients, though a dealt load lists every site's.
 
 **The user's option stays in the order.** The first sketch had a fourth mode. But the site still needs to know what the user said: `--add` answers the stop for `legacy`, and only `--replace` may stop for a halved table. A restored site gets everything for a mere delta, and must not stop for that. So `KeptRows` has the scope beside the mode.
 

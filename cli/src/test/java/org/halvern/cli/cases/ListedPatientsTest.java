@@ -26,6 +26,7 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Kind;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadReport;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -144,6 +145,51 @@ final class ListedPatientsTest {
     addEncounters(ofPatients(1, 2), parted);
 
     assertThat(sites.with(Codes.DISCHARGE)).containsExactly("p1 1970-01-10");
+  }
+
+  @Test
+  void aRetractionThatANewNameHasMetFollowsItsResourceToAnotherPatient() {
+    Event visit = joint("first", 0, "VISIT", 1);
+    addEncounters(ofAll(0, 1), visit);
+    sites.write("a", retraction(sites.only("p1", "VISIT")));
+    source = new SiteSource(sites.client(), "a", "renamed");
+    send(
+        new LoadOrder(
+                Kind.RESOURCES,
+                Mode.UNSAID,
+                "omop",
+                false,
+                LoadOrder.PatientIds.NETWORK,
+                List.of("Encounter"),
+                Map.of())
+            .with(ofAll(0, 1)),
+        visit);
+
+    Event refiled = joint("first", 0, "VISIT", 2).withPatient("p2");
+    addEncounters(ofPatients(1, 2), listed("p1"), listed("p2"), refiled);
+
+    assertThat(sites.events()).isEmpty();
+  }
+
+  @Test
+  void soDoesACorrectionOfARecodedResourceWhenItsMergeIsUndone() {
+    addEncounters(ofAll(0, 1), Records.onto(joint("first", 0, "VISIT", 1), Records.digest("p2")));
+    sites.write("a", retraction(sites.only("p1", "VISIT")));
+    source = new SiteSource(sites.client(), "a", "renamed");
+
+    send(
+        new LoadOrder(
+                Kind.RESOURCES,
+                Mode.UNSAID,
+                "omop",
+                false,
+                LoadOrder.PatientIds.NETWORK,
+                List.of("Encounter"),
+                Map.of())
+            .with(ofAll(0, 1)),
+        joint("first", 0, "RECODED", 2).withPatient("p2"));
+
+    assertThat(sites.events()).isEmpty();
   }
 
   /** As after the loss of the kept rows. */

@@ -100,15 +100,15 @@ record NodeClient(HttpClient http, URI url, String token) {
   }
 
   Reply loadInto(String source, LoadOrder order, List<Event> events) throws IOException {
+    return upload(
+        "/v1/sources/" + source + "/loads?generation=" + generationOf(source), order, events);
+  }
+
+  Reply upload(String path, LoadOrder order, List<Event> events) throws IOException {
     var body = new ByteArrayOutputStream();
     order.writeTo(body);
     body.write(EventStream.encode(events));
-    return send(
-        "POST",
-        "/v1/sources/" + source + "/loads?generation=" + generationOf(source),
-        body.toByteArray(),
-        "Content-Type",
-        LoadOrder.MEDIA_TYPE);
+    return send("POST", path, body.toByteArray(), "Content-Type", LoadOrder.MEDIA_TYPE);
   }
 
   long generationOf(String source) {

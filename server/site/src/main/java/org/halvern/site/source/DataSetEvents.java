@@ -148,7 +148,10 @@ final class DataSetEvents {
         matcher.requireNoTwin(request, rival.get(), stored.isEmpty());
         continue;
       } else if (!naming.equals(corrections.namings().getFirst())) {
-        matcher.passOverStrangers(request);
+        // A placeholder shows that a load under this name has taken the correction for its own.
+        if (live.size() == stored.size()) {
+          matcher.passOverStrangers(request);
+        }
         corrections
             .presumedName(naming)
             .ifPresent(old -> matcher.passOverUnknown(request, old, stored.isEmpty()));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import org.halvern.formats.source.ListedPatient;
 import org.halvern.model.Event;
 import org.halvern.site.source.Difference;
 import org.halvern.storage.MemoryLimit;
@@ -35,7 +36,11 @@ final class PatientRoom implements Difference.Events {
   @Override
   public @Nullable Event next() throws IOException {
     Event event = events.next();
-    if (event != null && !event.deleted() && !event.patient().equals(lastName)) {
+    // A dealt load lists the patients of every site.
+    if (event != null
+        && !event.deleted()
+        && !event.patient().equals(lastName)
+        && !ListedPatient.isOne(event)) {
       lastName = event.patient();
       if (known.numberOf(lastName) == PatientTable.ABSENT
           && hashesSeen.checkedAdd(

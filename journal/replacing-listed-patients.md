@@ -14,7 +14,7 @@
 
 **Former ids of FHIR.** An id is a place in a resource, and places are used again. A discharge that has moved to another Encounter keeps its former id for ever, and the first Encounter may later give its own discharge in that very place. Taking the id at its word would let one correction hit both, or the wrong one. So the site finds the correction by code, gives it to one event only, and no longer to one that it has stored since (`MovedJoints`).
 
-The model test then lost the kept folder after such a move, and the whole `--replace` brought the discharge back, since only the folder knew the former id. Storing the move at the site would also have needed a way to deal the new Encounter there. So the site applies the rule of tables: a corrected part of a stay has left, and a new one of that patient and code has come, so the load stops and names both. That also covers an upgrade.
+The model test then lost the kept folder after such a move, and the whole `--replace` brought the discharge back, since only the folder knew the former id. Storing the move at the site would also have needed a way to deal the new Encounter there. So the site applies the rule of tables: a corrected part of a stay has left, and a new one of that patient and code has come, so the load stops and names both. That also covers an upgrade. The rule was too wide at first: it stopped at a ward that gives its own transfer once a longer one is deleted. A transfer must now have the same date too.
 
 **The cost was not in proportion at first.** On 20,000 patients of generated OMOP (10.4 million rows, about 475 segments), a delta of one patient took two minutes at the site. Small tests had a few sets of tags, and real OMOP has millions. Each of four scans decoded all of them before it asked whose row it was. Scans now test the patient first, and look for holders' rows and originals only among retractions, which lie together. The whole command then took 12 to 17 s, on a machine with a load of 50 or more on 32 cores. One pass over each segment's patient column is left, since rows lie by code. The rest is one look-up by id for each event of the touched patients, which took about 0.5 ms among so many segments.
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -48,11 +49,17 @@ public final class Suspects {
     // The extract may come to say what the correction does.
     Stream<String> keys =
         isOfResource
-            ? Stream.of(row.patient() + row.code()).filter(_ -> isCodeOfStay(row.code()))
+            ? keyInStay(row).stream()
             : Stream.concat(
                 LeftRow.keysOf(row).stream(),
                 correction.deleted() ? Stream.of() : LeftRow.keysOf(correction).stream());
     return new LeftRow(site, row.id(), keys.distinct().toList(), false);
+  }
+
+  /** A transfer is dated by the Encounter that gives it, so one of another date is another. */
+  private static Optional<String> keyInStay(Original row) {
+    String date = row.code().equals(Original.digestOf(Codes.ICU_TRANSFER)) ? row.content() : "";
+    return Optional.of(row.patient() + row.code() + date).filter(_ -> isCodeOfStay(row.code()));
   }
 
   /** The digests of the patients whose events may be among them. */

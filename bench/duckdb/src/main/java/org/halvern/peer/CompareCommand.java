@@ -4,6 +4,7 @@ import static org.halvern.cli.bench.WorkloadOptions.require;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,9 +27,12 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Refusal;
+import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.QueryClass;
 import org.halvern.synthetic.Shape;
 import org.halvern.synthetic.Workload;
+import org.halvern.synthetic.omop.OmopFolder;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +46,13 @@ import picocli.CommandLine.Option;
     description = "Times a cluster on this machine against DuckDB, on the same data and queries.")
 public final class CompareCommand extends HalvernCommand {
   @Mixin private final WorkloadOptions options = new WorkloadOptions();
+
+  @Option(
+      names = "--circe",
+      paramLabel = "FOLDER",
+      description =
+          "With OMOP: Circe's SQL for DuckDB, as ID.sql or ID.stats.sql for each definition.")
+  private @Nullable Path circe;
 
   @Option(
       names = "--queries",
@@ -91,13 +102,26 @@ public final class CompareCommand extends HalvernCommand {
           target.manifest().isSettled(),
           "an earlier benchmark left writes unacknowledged; run halvern bench once to finish them");
       Stages stages = WorkloadOptions.progressBars(err());
-      Workload workload = new Workload(options.querySeed(), options.shapes());
-      List<Workload.Item> queries = Stream.generate(workload::next).limit(queryCount).toList();
-      List<TimedQuery> trials = runDuckDb(target, workload, queries, stages);
+      OmopFolder omop = options.omopFolder().orElse(null);
+      require((omop == null) == (circe == null), "--omop and --circe go together");
+      List<Shape> shapes = options.shapes();
+      Workload workload =
+          new Workload(
+              options.querySeed(),
+              shapes,
+              Set.of(omop == null ? AnswerForm.COUNT : AnswerForm.PAGE));
+      List<Workload.Item> queries =
+          Stream.generate(workload::next)
+              .limit(omop == null ? queryCount : Math.min(queryCount, shapes.size()))
+              .toList();
+      List<TimedQuery> trials =
+          omop != null && circe != null
+              ? runCirce(target, omop, circe, queries, stages)
+              : runDuckDb(target, workload, queries, stages);
 
       Arrivals arrivals =
           new Arrivals(client, new Asking(Set.of(), Duration.ofSeconds(timeoutSeconds)), stages);
-      arrivals.warmUp(workload, options.warmUp());
+      arrivals.warmUp(workload, options.warmUpShapes(), options.warmUp());
       Map<Benchmark.Group, Target.Cpu> byGroup = new HashMap<>();
       List<Outcome> outcomes =
           new ArrayList<>(Benchmark.groupByGroup(target, arrivals, queries(trials, true), byGroup));
@@ -121,7 +145,7 @@ public final class CompareCommand extends HalvernCommand {
       throws IOException, SQLException {
     try (Pool pool = new Pool(memoryGiB, spillGiB)) {
       int patients = target.manifest().patients();
-      Histories histories = new Histories(target.manifest(), _ -> true);
+      Histories histories = new Histories(target.manifest(), target.data(), _ -> true);
       long events;
       try (Stages.Stage stage = stages.begin("Loading DuckDB", patients)) {
         events =
@@ -132,15 +156,7 @@ public final class CompareCommand extends HalvernCommand {
                   return histories.latest(patient);
                 });
       }
-      out()
-          .printf(
-              Locale.ROOT,
-              "%,d events of %,d patients at %d sites; DuckDB %s; %d cores%n%n",
-              events,
-              patients,
-              target.manifest().sites().size(),
-              pool.version(),
-              Runtime.getRuntime().availableProcessors());
+      printSetting(events, "events", target, pool);
       Tuner tuner = new Tuner(pool, workload, timeoutSeconds);
       Map<Shape, SqlForm> strategies = new HashMap<>();
       List<TimedQuery> trials = new ArrayList<>();
@@ -153,6 +169,48 @@ public final class CompareCommand extends HalvernCommand {
       }
       return trials;
     }
+  }
+
+  private List<TimedQuery> runCirce(
+      Target target, OmopFolder omop, Path scripts, List<Workload.Item> queries, Stages stages)
+      throws IOException, SQLException {
+    require(
+        target.manifest().runs().isEmpty(),
+        "bench has written to this cluster, so it no longer holds just the files; compare first");
+    List<Shape> untimed = options.warmUpShapes();
+    Stream.concat(untimed.stream(), queries.stream().map(Workload.Item::shape))
+        .forEach(shape -> Circe.scriptOf(scripts, shape));
+    try (Pool pool = new Pool(memoryGiB, spillGiB)) {
+      var engine = new Circe(pool, scripts);
+      try (var _ = stages.begin("Loading DuckDB", -1)) {
+        printSetting(engine.load(omop, target.manifest().sites()), "rows", target, pool);
+      }
+      List<TimedQuery> trials = new ArrayList<>();
+      try (Stages.Stage stage = stages.begin("Timing DuckDB", untimed.size() + queries.size())) {
+        for (Shape shape : untimed) {
+          var _ = engine.run(new Workload.Item(shape, "", AnswerForm.PAGE), timeoutSeconds);
+          stage.add(1);
+        }
+        for (Workload.Item query : queries) {
+          trials.add(engine.run(query, timeoutSeconds));
+          stage.add(1);
+        }
+      }
+      return trials;
+    }
+  }
+
+  private void printSetting(long size, String unit, Target target, Pool pool) throws SQLException {
+    out()
+        .printf(
+            Locale.ROOT,
+            "%,d %s of %,d patients at %d sites; DuckDB %s; %d cores%n%n",
+            size,
+            unit,
+            target.manifest().patients(),
+            target.manifest().sites().size(),
+            pool.version(),
+            Runtime.getRuntime().availableProcessors());
   }
 
   private static List<Workload.Item> queries(List<TimedQuery> trials, boolean finished) {

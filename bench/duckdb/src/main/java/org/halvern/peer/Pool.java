@@ -32,7 +32,7 @@ final class Pool implements AutoCloseable {
   Pool(int memoryGiB, int spillGiB) throws IOException, SQLException {
     Properties settings = new Properties();
     settings.setProperty("memory_limit", memoryGiB + "GiB");
-    settings.setProperty("temp_directory", spillFolder.toString());
+    settings.setProperty("temp_directory", spillFolder.resolve("spill").toString());
     settings.setProperty("autoinstall_known_extensions", "false");
     connection = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", settings);
     execute("SET max_temp_directory_size = '" + spillGiB + "GiB'");
@@ -93,6 +93,16 @@ final class Pool implements AutoCloseable {
     }
   }
 
+  /** Deleted on closing. */
+  Path scratch() {
+    return spillFolder;
+  }
+
+  /** Another connection to the same database. */
+  DuckDBConnection connect() throws SQLException {
+    return connection.duplicate();
+  }
+
   String version() throws SQLException {
     return connection.getMetaData().getDatabaseProductVersion();
   }
@@ -111,7 +121,7 @@ final class Pool implements AutoCloseable {
     (event.hasValue() ? rows.append(event.value()) : rows.appendNull()).endRow();
   }
 
-  private void execute(String sql) throws SQLException {
+  void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }

@@ -55,7 +55,7 @@ record SideBySide(
     for (Shape shape : shapes) {
       List<TimedQuery> ofShape = finished(shape::equals);
       if (!ofShape.isEmpty()) {
-        String strategy = ofShape.getFirst().strategy().name().toLowerCase(Locale.ROOT);
+        String strategy = ofShape.getFirst().remark();
         figures(ofShape, Double.NaN).print(out, "  " + shape.name(), strategy);
       }
     }
@@ -111,8 +111,8 @@ record SideBySide(
     }
 
     String ratios(String name) {
-      return "%1$s_p50_ratio=%2$s %1$s_p99_ratio=%3$s %1$s_cpu_ratio=%4$s"
-          .formatted(name, ratio(50), ratio(99), format(theirCpu / ourCpu));
+      return "%1$s_p50_ratio=%2$s %1$s_p90_ratio=%3$s %1$s_p99_ratio=%4$s %1$s_cpu_ratio=%5$s"
+          .formatted(name, ratio(50), ratio(90), ratio(99), format(theirCpu / ourCpu));
     }
 
     private String ratio(int percent) {

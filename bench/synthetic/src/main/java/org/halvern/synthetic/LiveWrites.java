@@ -8,12 +8,8 @@ import java.util.SplittableRandom;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
 
-/**
- * An endless stream of writes to a population, numbered from 0, of which every fourth corrects
- * loaded events. Any write can be made alone. No two give one id the same revision, so they never
- * conflict and their order does not matter. Safe for many threads.
- */
-public final class LiveWrites {
+/** The live writes to a {@link Population}. */
+public final class LiveWrites implements WriteStream {
   public static final int MAX_EVENTS_PER_WRITE = 1 << 14;
 
   private static final int CORRECTION_EVERY = 4;
@@ -42,7 +38,7 @@ public final class LiveWrites {
     return patient ^ 1;
   }
 
-  /** The patient whom a write is about, without making it. */
+  @Override
   public int subject(long number) {
     int patients = population.patients();
     if (isCorrection(number)) {
@@ -54,6 +50,7 @@ public final class LiveWrites {
         : random.nextInt(patients);
   }
 
+  @Override
   public Write write(long number) {
     Patient patient = population.patient(subject(number));
     SplittableRandom random = Seeds.random(seed, number);
@@ -62,7 +59,12 @@ public final class LiveWrites {
         id, isCorrection(number) ? correct(number, patient, random) : add(number, patient, random));
   }
 
-  private static boolean isCorrection(long number) {
+  /** Rising with the correction's number keeps revisions apart even if the population grows. */
+  public static long revisionOf(long number) {
+    return 2 + number / CORRECTION_EVERY;
+  }
+
+  public static boolean isCorrection(long number) {
     return number % CORRECTION_EVERY == CORRECTION_EVERY - 1;
   }
 
@@ -97,8 +99,7 @@ public final class LiveWrites {
     int count = Math.min(eventsPerWrite, fragment.size());
     int from = random.nextInt(fragment.size() - count + 1);
     List<Event> wrong = fragment.subList(from, from + count);
-    // Rising with the write's number keeps revisions apart even if the population grows.
-    long revision = 2 + number / CORRECTION_EVERY;
+    long revision = revisionOf(number);
     int siteCount = population.sites().size();
     String site = population.sites().get(patient.sites[slot]);
     List<Event> retractions = wrong.stream().map(e -> Event.retraction(e.id(), revision)).toList();

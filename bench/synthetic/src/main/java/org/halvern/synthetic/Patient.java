@@ -8,7 +8,7 @@ import org.halvern.model.Times;
  * The outline of one patient: which sites know them, and how many events each has. It is cheap
  * because every site draws it for every patient, to find its own.
  */
-final class Patient {
+public final class Patient {
   /** 2010-01-01. */
   static final long HISTORY_START = 1_262_304_000L;
 
@@ -32,17 +32,17 @@ final class Patient {
 
   private static final double EVENTS_SPREAD = 1.1;
 
-  final int index;
-  final long seed;
-  final long birth;
-  final long activeFrom;
-  final long activeUntil;
+  public final int index;
+  public final long seed;
+  public final long birth;
+  public final long activeFrom;
+  public final long activeUntil;
 
   /** The patient's sites; a position in this array is a slot, and slot 0 is their home. */
-  final int[] sites;
+  public final int[] sites;
 
   /** By slot. */
-  final int[] eventCounts;
+  public final int[] eventCounts;
 
   Patient(int index, long seed, int siteCount, Zipf siteSizes) {
     this.index = index;
@@ -69,7 +69,7 @@ final class Patient {
   }
 
   /** The slot of a site, or -1 if it does not know the patient. */
-  int slotOf(int site) {
+  public int slotOf(int site) {
     for (int slot = 0; slot < sites.length; slot++) {
       if (sites[slot] == site) {
         return slot;

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.halvern.formats.EventSink;
 import org.halvern.model.Event;
@@ -18,7 +19,7 @@ import org.halvern.model.Event;
  * Synthetic patients, numbered from 0, spread over a network's sites. Safe for many threads. A
  * smaller population with the same seed and sites is the first part of a larger one.
  */
-public final class Population {
+public final class Population implements SyntheticData {
   /** Gives the first of 60 sites about a tenth of the events. More sites split those 60. */
   private static final double SITE_SIZE_OFFSET = 2.3;
 
@@ -55,16 +56,17 @@ public final class Population {
     return sites;
   }
 
+  @Override
   public int patients() {
     return patients;
   }
 
-  /** The patient's pseudonym. */
+  @Override
   public String name(int patient) {
     return Seeds.name(nameSeed, patient);
   }
 
-  /** The patients with 200,000 events each. */
+  @Override
   public int[] chronicPatients() {
     return IntStream.iterate(
             Patient.FIRST_CHRONIC, p -> p >= 0 && p < patients, p -> p + Patient.CHRONIC_EVERY)
@@ -120,7 +122,23 @@ public final class Population {
     return timeline;
   }
 
-  Patient patient(int index) {
+  /** Each is made alone, when asked for. */
+  @Override
+  public int patientsPerBatch() {
+    return patients;
+  }
+
+  @Override
+  public IntFunction<Map<String, List<Event>>> fragmentsOf(int[] some) {
+    return this::fragments;
+  }
+
+  @Override
+  public WriteStream writes(int known, int eventsPerWrite) {
+    return new LiveWrites(new Population(seed, sites, known), eventsPerWrite);
+  }
+
+  public Patient patient(int index) {
     checkElementIndex(index, patients, "patient");
     return new Patient(index, Seeds.derive(patientSeed, index), sites.size(), siteSizes);
   }
@@ -142,7 +160,7 @@ public final class Population {
     return Seeds.name(idSeed, position);
   }
 
-  static boolean recordsDatesOnly(int site) {
+  public static boolean recordsDatesOnly(int site) {
     return site % 6 == 2;
   }
 }

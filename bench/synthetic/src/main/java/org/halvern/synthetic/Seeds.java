@@ -3,7 +3,7 @@ package org.halvern.synthetic;
 import java.util.SplittableRandom;
 
 /** Derives unrelated random streams and names from a seed and a position. */
-final class Seeds {
+public final class Seeds {
   private static final String DIGITS =
       "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
   private static final long SIX_DIGITS = 62L * 62 * 62 * 62 * 62 * 62;
@@ -14,16 +14,16 @@ final class Seeds {
   private Seeds() {}
 
   /** For a fixed seed, different positions give different results. */
-  static long derive(long seed, long position) {
+  public static long derive(long seed, long position) {
     return mix(mix(seed) + position);
   }
 
-  static SplittableRandom random(long seed, long position) {
+  public static SplittableRandom random(long seed, long position) {
     return new SplittableRandom(derive(seed, position));
   }
 
   /** Uniform in [0, 1). */
-  static double uniform(long seed, long position) {
+  public static double uniform(long seed, long position) {
     return (derive(seed, position) >>> 11) * 0x1p-53;
   }
 

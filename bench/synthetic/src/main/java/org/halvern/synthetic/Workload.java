@@ -1,20 +1,28 @@
 package org.halvern.synthetic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** A seeded, endless series of queries about a {@link Population}, no two alike. For one thread. */
+/**
+ * A seeded, endless series of queries. None comes twice, until all definitions have come. For one
+ * thread.
+ */
 public final class Workload {
   /** One query, the shape that it was made from, and what it asks for. */
   public record Item(Shape shape, String text, AnswerForm form) {}
@@ -32,6 +40,7 @@ public final class Workload {
   private final List<Shape> shapes;
   private final EvenDraw<Shape> shapeDraw;
   private final EvenDraw<AnswerForm> formDraw;
+  private final Iterator<Shape> definitions;
   private final SplittableRandom random;
   private final Set<Long> fingerprints = new HashSet<>();
 
@@ -43,6 +52,10 @@ public final class Workload {
     this.shapeDraw = new EvenDraw<>(this.shapes, Shape::weight, GOLDEN_STEP, start);
     this.formDraw =
         new EvenDraw<>(forms.stream().sorted().toList(), AnswerForm::share, ROOT_STEP, start);
+    List<Shape> shuffled =
+        shapes.stream().filter(s -> s.definition() != null).collect(toCollection(ArrayList::new));
+    Collections.shuffle(shuffled, Seeds.random(seed, 6));
+    this.definitions = Iterators.cycle(shuffled);
   }
 
   /** Of bare counts. */
@@ -55,10 +68,13 @@ public final class Workload {
   }
 
   public Item next() {
-    return next(shapeDraw.next());
+    return next(definitions.hasNext() ? definitions.next() : shapeDraw.next());
   }
 
   public Item next(Shape shape) {
+    if (shape.definition() != null) {
+      return new Item(shape, shape.template(), formDraw.next());
+    }
     for (int draw = 0; draw < MAX_REDRAWS; draw++) {
       String text = new Blanks(random).fill(shape.template());
       if (fingerprints.add(Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong())) {

@@ -1,7 +1,7 @@
 package org.halvern.synthetic;
 
 /** Ranks from 0 whose popularity is proportional to 1 / (rank + offset). */
-final class Zipf {
+public final class Zipf {
   private final int size;
   private final double offset;
   private final double logRange;
@@ -9,14 +9,14 @@ final class Zipf {
   /**
    * @param offset the larger it is, the less the first few ranks stand out
    */
-  Zipf(int size, double offset) {
+  public Zipf(int size, double offset) {
     this.size = size;
     this.offset = offset;
     this.logRange = StrictMath.log(1 + size / offset);
   }
 
   /** The rank at a point of [0, 1) of the cumulative distribution. */
-  int rank(double uniform) {
+  public int rank(double uniform) {
     return Math.min(size - 1, (int) (offset * (StrictMath.exp(uniform * logRange) - 1)));
   }
 }

@@ -20,9 +20,11 @@ public record Arrivals(HalvernClient client, Asking asking, Stages stages) {
     long awaitNextNanos() throws InterruptedException;
   }
 
-  /** Asks every shape at least once, and goes on until the nodes have had this long to compile. */
-  public List<Outcome> warmUp(Workload workload, Duration duration) {
-    List<Shape> shapes = workload.shapes();
+  /**
+   * Asks each of the shapes at least once, and goes on until the nodes have had this long to
+   * compile.
+   */
+  public List<Outcome> warmUp(Workload workload, List<Shape> shapes, Duration duration) {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     try (Stages.Stage stage = stages.begin("Warming up", -1)) {
       return Stream.iterate(

@@ -1,11 +1,13 @@
 package org.halvern.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.synthetic.AnswerForm;
+import org.halvern.synthetic.Workload;
 import org.jspecify.annotations.Nullable;
 
 /** What each query of a run asks for besides its form, and how long it may take. */
@@ -20,8 +22,13 @@ public record Asking(Set<Extra> extras, Duration timeout) {
   /**
    * @param snapshotId null for the newest
    */
-  Received ask(HalvernClient client, String text, AnswerForm form, @Nullable String snapshotId) {
-    QueryRequest plain = QueryRequest.of(text).withTimeout(timeout).atSnapshot(snapshotId);
+  Received ask(
+      HalvernClient client, Workload.Item query, AnswerForm form, @Nullable String snapshotId) {
+    JsonNode definition = query.shape().definition();
+    QueryRequest plain =
+        (definition == null ? QueryRequest.of(query.text()) : QueryRequest.ofAtlas(definition))
+            .withTimeout(timeout)
+            .atSnapshot(snapshotId);
     QueryRequest request = plain;
     for (Extra extra : extras) {
       request = request.with(extra.name().toLowerCase(Locale.ROOT), true);

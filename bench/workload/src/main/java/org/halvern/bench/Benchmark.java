@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.halvern.model.Vocabulary;
 import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.QueryClass;
 import org.halvern.synthetic.Shape;
@@ -47,6 +48,7 @@ public final class Benchmark {
       double queriesPerHour,
       Duration length,
       Asking asking,
+      List<Shape> warmUpShapes,
       Duration warmUp,
       boolean alreadyWarm,
       double eventsPerSecond,
@@ -59,8 +61,10 @@ public final class Benchmark {
    * @param perShape 0 to check nothing
    * @param mostAnswers over all shapes
    * @param patients how many besides the chronic ones
+   * @param vocabulary by which definitions are read
    */
-  public record Checking(int perShape, int mostAnswers, int patients, int chronicPatients) {}
+  public record Checking(
+      int perShape, int mostAnswers, int patients, int chronicPatients, Vocabulary vocabulary) {}
 
   /**
    * The timed part of a run.
@@ -112,7 +116,12 @@ public final class Benchmark {
     List<Workload.Item> queries =
         Stream.generate(workload::next).limit(settings.queries()).toList();
     Writer writer =
-        new Writer(target.client(), target.folder(), target.manifest(), settings.eventsPerWrite());
+        new Writer(
+            target.client(),
+            target.folder(),
+            target.manifest(),
+            target.data(),
+            settings.eventsPerWrite());
     writer.settleEarlierRuns();
     writer.start(settings.eventsPerSecond());
     List<Outcome> untimed;
@@ -123,7 +132,7 @@ public final class Benchmark {
       untimed =
           settings.mode() == Mode.WRITES || settings.alreadyWarm()
               ? askNothing(settings.warmUp())
-              : arrivals.warmUp(workload, settings.warmUp());
+              : arrivals.warmUp(workload, settings.warmUpShapes(), settings.warmUp());
       timing = time(queries);
       background = target.backgroundCpu();
     } finally {
@@ -134,14 +143,11 @@ public final class Benchmark {
     if (checking.perShape() > 0 && settings.mode() != Mode.WRITES) {
       Sample sample =
           new Sample(
-              after.population(),
-              checking.patients(),
-              checking.chronicPatients(),
-              settings.querySeed());
+              target.data(), checking.patients(), checking.chronicPatients(), settings.querySeed());
       List<Outcome> chosen = Checker.choose(timing.outcomes(), untimed, checking);
       checked =
-          new Checker(after, writer.deliveries(), sample)
-              .check(target.client(), settings.asking(), chosen, stages);
+          new Checker(after, target.data(), writer.deliveries(), sample)
+              .check(target.client(), checking.vocabulary(), settings.asking(), chosen, stages);
     }
     List<Delivery> timedWrites =
         writer.deliveries().values().stream()

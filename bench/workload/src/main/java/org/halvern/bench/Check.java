@@ -14,8 +14,10 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.formats.atlas.AtlasDefinition;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Event;
+import org.halvern.model.Vocabulary;
 import org.halvern.reference.Reference;
 import org.halvern.synthetic.AnswerForm;
 import org.jspecify.annotations.Nullable;
@@ -43,16 +45,22 @@ final class Check {
 
   /**
    * @param replay the same query asked again on the same snapshot, for its rows
+   * @param vocabulary the network's, if the query is a definition
    */
-  Check(Outcome outcome, Received replay, Sample sample) {
+  Check(Outcome outcome, Received replay, Sample sample, Vocabulary vocabulary) {
     this.outcome = outcome;
     this.sample = sample;
-    ParsedQuery parsed = ParsedQuery.parse(outcome.query().text());
+    JsonNode definition = outcome.query().shape().definition();
+    ParsedQuery parsed =
+        definition == null
+            ? ParsedQuery.parse(outcome.query().text())
+            : ParsedQuery.parse(new AtlasDefinition(definition).query(vocabulary))
+                .expand(vocabulary);
     expected = new Expected(parsed);
     candidacy = new Reference(Candidates.of(parsed.query()));
     namedCodes = new NamedCodes(parsed.query());
     cells = replay.cells();
-    tallies = new TallyCheck(outcome.figures());
+    tallies = new TallyCheck(outcome.figures(), expected.labels());
     Outcome again = Outcome.of(outcome.query(), 0, replay);
     membersAreComplete = again.isComplete();
     readRows(replay, again.count());

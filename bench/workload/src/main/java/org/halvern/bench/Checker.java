@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,8 +19,10 @@ import java.util.stream.Stream;
 import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Refusal;
+import org.halvern.model.Vocabulary;
 import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.Shape;
+import org.halvern.synthetic.SyntheticData;
 import org.halvern.synthetic.Workload;
 
 /**
@@ -57,12 +58,14 @@ final class Checker {
   }
 
   private final Manifest manifest;
+  private final SyntheticData data;
   private final Map<Long, Delivery> deliveries;
   private final Set<Long> unsettled;
   private final Sample sample;
 
-  Checker(Manifest manifest, Map<Long, Delivery> deliveries, Sample sample) {
+  Checker(Manifest manifest, SyntheticData data, Map<Long, Delivery> deliveries, Sample sample) {
     this.manifest = manifest;
+    this.data = data;
     this.deliveries = deliveries;
     this.unsettled = manifest.unsettled().boxed().collect(toUnmodifiableSet());
     this.sample = sample;
@@ -98,7 +101,12 @@ final class Checker {
         .toList();
   }
 
-  Result check(HalvernClient client, Asking asking, List<Outcome> chosen, Stages stages) {
+  Result check(
+      HalvernClient client,
+      Vocabulary vocabulary,
+      Asking asking,
+      List<Outcome> chosen,
+      Stages stages) {
     List<String> unrepeatable = new CopyOnWriteArrayList<>();
     List<Check> checks;
     try (Stages.Stage stage = stages.begin("Fetching members", chosen.size())) {
@@ -110,7 +118,7 @@ final class Checker {
                       REPLAYS_AT_ONCE,
                       outcome -> {
                         try (Received replay = replay(client, asking, outcome)) {
-                          return Stream.of(new Check(outcome, replay, sample));
+                          return Stream.of(new Check(outcome, replay, sample, vocabulary));
                         } catch (Refusal refusal) {
                           unrepeatable.add(
                               outcome.query().shape().name() + ": " + refusal.getMessage());
@@ -127,19 +135,17 @@ final class Checker {
   }
 
   void examine(List<Check> checks, Stages stages) {
-    Histories histories = new Histories(manifest, sample::contains);
+    Histories histories = new Histories(manifest, data, sample::contains);
     int[] patients = sample.patients();
     try (Stages.Stage stage = stages.begin("Checking", patients.length)) {
-      Arrays.stream(patients)
-          .parallel()
-          .forEach(
-              patient -> {
-                Histories.History history = histories.new History(patient);
-                for (Check check : checks) {
-                  check.examine(patient, history, number -> visibility(number, check.outcome()));
-                }
-                stage.add(1);
-              });
+      histories.forEach(
+          patients,
+          (history, patient) -> {
+            for (Check check : checks) {
+              check.examine(patient, history, number -> visibility(number, check.outcome()));
+            }
+            stage.add(1);
+          });
     }
     checks.forEach(Check::finish);
   }
@@ -149,13 +155,13 @@ final class Checker {
     var patiently = new Asking(asking.extras(), REPLAY_TIMEOUT);
     Workload.Item query = outcome.query();
     if (outcome.isComplete() && query.form().lists()) {
-      Received reply = patiently.ask(client, query.text(), query.form(), outcome.snapshotId());
+      Received reply = patiently.ask(client, query, query.form(), outcome.snapshotId());
       if (reply.answer() instanceof Answer.Complete) {
         return reply;
       }
       reply.close();
     }
-    return patiently.ask(client, query.text(), AnswerForm.MEMBERS, outcome.snapshotId());
+    return patiently.ask(client, query, AnswerForm.MEMBERS, outcome.snapshotId());
   }
 
   private Delivery.Visibility visibility(long number, Outcome query) {

@@ -5,6 +5,7 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.halvern.formats.CohortTable;
 import org.halvern.language.ParsedQuery;
+import org.halvern.language.Stage;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Event;
 import org.halvern.model.Period;
 import org.halvern.model.query.Guard;
@@ -31,16 +34,31 @@ final class Expected {
 
   private final Reference reference;
   private final List<Reference> stages;
+  private final List<String> labels;
   private final boolean hasExits;
 
   Expected(ParsedQuery parsed) {
     Query query = parsed.query();
     reference = new Reference(query);
     hasExits = query.cohort().periods().isPresent();
+    List<Stage> rows = new ArrayList<>();
+    for (Stage stage : parsed.stages()) {
+      // Stages on exits that follow each other share a row.
+      if (rows.size() > 1
+          && stage.label().equals(AsWritten.HAS_EXIT)
+          && rows.getLast().label().equals(AsWritten.HAS_EXIT)) {
+        rows.removeLast();
+      }
+      rows.add(stage);
+    }
+    labels = rows.stream().map(Stage::label).toList();
     stages =
-        parsed.stages().stream()
-            .map(stage -> new Reference(new Query(stage.cohort(), query.scale())))
-            .toList();
+        rows.stream().map(row -> new Reference(new Query(row.cohort(), query.scale()))).toList();
+  }
+
+  /** Of the rows that attrition may have. */
+  List<String> labels() {
+    return labels;
   }
 
   boolean hasExits() {

@@ -1,8 +1,14 @@
 package org.halvern.bench;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,27 +16,32 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.halvern.model.Event;
 import org.halvern.synthetic.LiveWrites;
-import org.halvern.synthetic.Population;
+import org.halvern.synthetic.SyntheticData;
 import org.halvern.synthetic.Write;
+import org.halvern.synthetic.WriteStream;
 
 /** Remakes patients' timelines from the seed, with any choice of the writes that they have had. */
 public final class Histories {
-  private record Sent(LiveWrites stream, long number) {}
+  private record Sent(WriteStream stream, long number) {}
 
   private record Key(String site, String id) {}
 
-  private final Population population;
+  private final SyntheticData data;
   private final ListMultimap<Integer, Sent> writesByPatient = ArrayListMultimap.create();
 
   /** Only the patients who are {@code wanted} can be asked for. */
-  public Histories(Manifest manifest, IntPredicate wanted) {
-    population = manifest.population();
+  public Histories(Manifest manifest, SyntheticData data, IntPredicate wanted) {
+    this.data = data;
     for (Manifest.Run run : manifest.runs()) {
-      LiveWrites stream = manifest.stream(run);
+      WriteStream stream = run.writesTo(data);
       for (long number = run.first(); number < run.end(); number++) {
         int subject = stream.subject(number);
         for (int patient : new int[] {subject, LiveWrites.mistakenFor(subject)}) {
@@ -44,13 +55,35 @@ public final class Histories {
 
   /** The patient's live events once every write has been applied. Safe for many threads. */
   public List<Event> latest(int patient) {
-    if (!writesByPatient.containsKey(patient)) {
-      return population.timeline(patient);
-    }
-    History history = new History(patient);
+    int[] alone = {patient};
+    History history = new History(patient, data.fragmentsOf(alone), writesOf(alone));
     BitSet all = new BitSet();
     all.set(0, history.writeCount());
     return history.timeline(all, _ -> true);
+  }
+
+  /** Gives the action each patient's history, on many threads. */
+  void forEach(int[] patients, ObjIntConsumer<History> action) {
+    for (int from = 0; from < patients.length; from += data.patientsPerBatch()) {
+      int[] batch =
+          Arrays.copyOfRange(
+              patients, from, Math.min(patients.length, from + data.patientsPerBatch()));
+      var fragments = data.fragmentsOf(batch);
+      Function<Sent, Write> writes = writesOf(batch);
+      Arrays.stream(batch)
+          .parallel()
+          .forEach(patient -> action.accept(new History(patient, fragments, writes), patient));
+    }
+  }
+
+  private Function<Sent, Write> writesOf(int[] patients) {
+    Map<WriteStream, LongFunction<Write>> made = new HashMap<>();
+    Arrays.stream(patients)
+        .boxed()
+        .flatMap(patient -> writesByPatient.get(patient).stream())
+        .collect(groupingBy(Sent::stream, mapping(Sent::number, toSet())))
+        .forEach((stream, numbers) -> made.put(stream, stream.writesOf(numbers)));
+    return sent -> requireNonNull(made.get(sent.stream)).apply(sent.number);
   }
 
   /** One patient's loaded events, and the writes that bear on them. */
@@ -67,11 +100,12 @@ public final class Histories {
 
     private final Map<Key, Event> corrected = new HashMap<>();
 
-    History(int patient) {
-      name = population.name(patient);
+    private History(
+        int patient, IntFunction<Map<String, List<Event>>> fragments, Function<Sent, Write> made) {
+      name = data.name(patient);
       Set<String> writtenIds = new HashSet<>();
       for (Sent sent : writesByPatient.get(patient)) {
-        Write write = sent.stream().write(sent.number());
+        Write write = made.apply(sent);
         List<Event> events = write.parts().values().iterator().next();
         Event first = events.getFirst();
         if (first.revision() > 1 || first.patient().equals(name)) { // Not a namesake's new events.
@@ -80,8 +114,8 @@ public final class Histories {
           events.forEach(event -> writtenIds.add(event.id()));
         }
       }
-      population
-          .fragments(patient)
+      fragments
+          .apply(patient)
           .forEach(
               (site, events) -> {
                 for (Event event : events) {

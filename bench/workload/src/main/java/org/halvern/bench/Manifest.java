@@ -1,6 +1,7 @@
 package org.halvern.bench;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -12,8 +13,10 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
-import org.halvern.synthetic.LiveWrites;
 import org.halvern.synthetic.Population;
+import org.halvern.synthetic.SyntheticData;
+import org.halvern.synthetic.WriteStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What synthetic data a cluster has been sent, kept in its folder as JSON. A benchmark's writes
@@ -21,6 +24,7 @@ import org.halvern.synthetic.Population;
  *
  * @param runs consecutive stretches of the live stream, all of which may have been sent
  * @param settledBelow writes below this number are acknowledged, except the {@code pending} ones
+ * @param omop the folder of OMOP files that it was loaded from; null for flat events
  */
 public record Manifest(
     int version,
@@ -29,10 +33,15 @@ public record Manifest(
     int patients,
     List<Run> runs,
     long settledBelow,
-    List<Long> pending) {
+    List<Long> pending,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String omop) {
 
   /** The writes from {@code first} up to but not {@code end}, and what shaped them. */
-  public record Run(long first, long end, int patients, int eventsPerWrite) {}
+  public record Run(long first, long end, int patients, int eventsPerWrite) {
+    WriteStream writesTo(SyntheticData data) {
+      return data.writes(patients, eventsPerWrite);
+    }
+  }
 
   private static final String FILE_NAME = "synthetic.json";
   private static final int VERSION = 1;
@@ -43,11 +52,30 @@ public record Manifest(
    * if need be.
    */
   public static Manifest of(Path folder, Population population) throws IOException {
+    return of(folder, population, null);
+  }
+
+  /** The same for the patients of an OMOP folder, which have that population's outlines. */
+  public static Manifest of(Path folder, Population population, @Nullable String omop)
+      throws IOException {
     Manifest old =
         read(folder)
             .orElse(
                 new Manifest(
-                    VERSION, population.seed(), population.sites(), 1, List.of(), 0, List.of()));
+                    VERSION,
+                    population.seed(),
+                    population.sites(),
+                    1,
+                    List.of(),
+                    0,
+                    List.of(),
+                    omop));
+    if ((old.omop == null) != (omop == null)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "%s says that this cluster holds %s; use a new cluster"
+              .formatted(folder.resolve(FILE_NAME), omop == null ? "OMOP" : "flat events"));
+    }
     if (old.seed != population.seed() || !old.sites.equals(population.sites())) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
@@ -56,7 +84,7 @@ public record Manifest(
     }
     int patients = Math.max(old.patients, population.patients());
     return new Manifest(
-        VERSION, old.seed, old.sites, patients, old.runs, old.settledBelow, old.pending);
+        VERSION, old.seed, old.sites, patients, old.runs, old.settledBelow, old.pending, omop);
   }
 
   public static Optional<Manifest> read(Path folder) throws IOException {
@@ -93,10 +121,6 @@ public record Manifest(
     return unsettled().findAny().isEmpty();
   }
 
-  LiveWrites stream(Run run) {
-    return new LiveWrites(new Population(seed, sites, run.patients), run.eventsPerWrite);
-  }
-
   /** The number of the next new write. */
   long end() {
     return runs.isEmpty() ? 0 : runs.getLast().end;
@@ -113,6 +137,6 @@ public record Manifest(
     if (run.end > run.first) {
       longer.add(run);
     }
-    return new Manifest(version, seed, sites, patients, longer, newSettledBelow, newPending);
+    return new Manifest(version, seed, sites, patients, longer, newSettledBelow, newPending, omop);
   }
 }

@@ -44,7 +44,7 @@ public record Outcome(
   /** Asks a query, and times it from {@code dueNanos}. */
   public static Outcome ask(
       HalvernClient client, Workload.Item query, Asking asking, long dueNanos) {
-    try (Received reply = asking.ask(client, query.text(), query.form(), null)) {
+    try (Received reply = asking.ask(client, query, query.form(), null)) {
       return of(query, dueNanos, reply);
     } catch (Refusal refusal) {
       String reason = String.valueOf(refusal.getMessage());

@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.halvern.synthetic.Workload;
 record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> checks) {
   private static final String ROW =
       "%-26s %5s %4s %7s %7s %7s %6s %10s %8s %8s %8s %8s %6s %8s %7s%n";
+  private static final int MOST_DEFINITIONS = 20;
   private static final int MOST_REASONS = 5;
   private static final String ROUNDS = "rounds";
   private static final String SUMMARY_BYTES = "summaryBytes";
@@ -45,7 +47,7 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
         "B/cand",
         "cohort",
         "CPU ms");
-    for (Shape shape : shapes) {
+    for (Shape shape : shapesWithRows()) {
       printRow(out, "  " + shape.name(), query -> query.shape().equals(shape), Double.NaN);
     }
     for (QueryClass kind : QueryClass.values()) {
@@ -70,6 +72,7 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
     StringBuilder line = new StringBuilder(" queries=" + all.size());
     line.append(" misses=").append(misses(all));
     line.append(" p50_ms=").append(waits(_ -> true).format(50));
+    line.append(" p90_ms=").append(waits(_ -> true).format(90));
     line.append(" p99_ms=").append(waits(_ -> true).format(99));
     line.append(" everyday_p50_ms=").append(waits(WIDE.negate()).format(50));
     for (QueryClass kind : QueryClass.values()) {
@@ -122,6 +125,19 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
             o.query().form().label());
       }
     }
+  }
+
+  /** Of a library's definitions, only the slowest. */
+  private List<Shape> shapesWithRows() {
+    if (shapes.getFirst().definition() == null) {
+      return shapes;
+    }
+    return timing.outcomes().stream()
+        .sorted(Comparator.comparingDouble(Outcome::waitMillis).reversed())
+        .map(outcome -> outcome.query().shape())
+        .distinct()
+        .limit(MOST_DEFINITIONS)
+        .toList();
   }
 
   private void printRow(

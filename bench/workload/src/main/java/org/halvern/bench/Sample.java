@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.halvern.synthetic.Population;
+import org.halvern.synthetic.SyntheticData;
 
 /**
  * The patients whose verdicts are checked: the first chronic ones, and a random choice of the rest.
@@ -17,7 +17,7 @@ final class Sample {
   private final double ordinaryWeight;
   private final double chronicWeight;
 
-  Sample(Population population, int ordinaryPatients, int chronicPatients, long seed) {
+  Sample(SyntheticData population, int ordinaryPatients, int chronicPatients, long seed) {
     for (int patient : population.chronicPatients()) {
       chronic.set(patient);
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.halvern.model.AsWritten;
 
 /**
  * Holds an answer's attrition and breakdown against the sums of what each patient adds. If all are
@@ -34,10 +35,21 @@ final class TallyCheck {
   private double heaviest = 1;
   private double unjudged;
 
-  TallyCheck(JsonNode answer) {
+  /**
+   * @param labels of the query's stages. A row on exits that is not shown claims that none left.
+   */
+  TallyCheck(JsonNode answer, List<String> labels) {
     JsonNode attrition = answer.path("attrition");
-    for (int stage = 0; stage < attrition.size(); stage++) {
-      claimed.put(stage(stage), attrition.path(stage).path("count").asDouble());
+    for (int stage = 0, row = 0;
+        row < attrition.size() || (row > 0 && stage < labels.size());
+        stage++) {
+      boolean isHidden =
+          stage > 0
+              && stage < labels.size()
+              && labels.get(stage).equals(AsWritten.HAS_EXIT)
+              && !attrition.path(row).path("after").asText().equals(AsWritten.HAS_EXIT);
+      claimed.put(
+          stage(stage), attrition.path(isHidden ? row - 1 : row++).path("count").asDouble());
     }
     hasBreakdown = answer.has("breakdown");
     answer

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.halvern.client.HalvernClient;
+import org.halvern.synthetic.SyntheticData;
 
 /**
  * The cluster under test.
@@ -14,7 +15,11 @@ import org.halvern.client.HalvernClient;
  * @param cpuMillis reads the CPU time so far of each node that answers
  */
 public record Target(
-    HalvernClient client, Path folder, Manifest manifest, Supplier<Map<NodeLife, Long>> cpuMillis) {
+    HalvernClient client,
+    Path folder,
+    Manifest manifest,
+    SyntheticData data,
+    Supplier<Map<NodeLife, Long>> cpuMillis) {
 
   private static final Duration BACKGROUND_SAMPLE = Duration.ofSeconds(3);
 

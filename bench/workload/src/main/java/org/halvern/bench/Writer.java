@@ -18,8 +18,9 @@ import java.util.stream.Gatherers;
 import org.halvern.client.Correction;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Refusal;
-import org.halvern.synthetic.LiveWrites;
+import org.halvern.synthetic.SyntheticData;
 import org.halvern.synthetic.Write;
+import org.halvern.synthetic.WriteStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the live stream at a set rate, and keeps the {@link Manifest} ahead of what it sends. */
@@ -38,6 +39,7 @@ final class Writer {
   private final HalvernClient client;
   private final Path folder;
   private final Manifest before;
+  private final SyntheticData data;
   private final Map<String, Semaphore> openBySite = new ConcurrentHashMap<>();
   private final Set<Long> unacknowledged = ConcurrentHashMap.newKeySet();
   private final Map<Long, Delivery> deliveries = new ConcurrentHashMap<>();
@@ -48,10 +50,12 @@ final class Writer {
   private @Nullable Future<?> schedule;
   private Manifest.Run run;
 
-  Writer(HalvernClient client, Path folder, Manifest before, int eventsPerWrite) {
+  Writer(
+      HalvernClient client, Path folder, Manifest before, SyntheticData data, int eventsPerWrite) {
     this.client = client;
     this.folder = folder;
     this.before = before;
+    this.data = data;
     this.run = new Manifest.Run(before.end(), before.end(), before.patients(), eventsPerWrite);
     before.unsettled().forEach(unacknowledged::add);
   }
@@ -60,7 +64,7 @@ final class Writer {
   void settleEarlierRuns() {
     Set<String> failedSites = ConcurrentHashMap.newKeySet();
     for (Manifest.Run earlier : before.runs()) {
-      LiveWrites stream = before.stream(earlier);
+      WriteStream stream = earlier.writesTo(data);
       before
           .unsettled()
           .filter(number -> number >= earlier.first() && number < earlier.end())
@@ -83,10 +87,12 @@ final class Writer {
 
   void start(double eventsPerSecond) {
     if (eventsPerSecond > 0) {
+      WriteStream stream = run.writesTo(data);
+      var _ = stream.write(run.first()); // It may be slow to make, which is not the cluster's time.
       schedule =
           scheduler.submit(
               () -> {
-                sendUntilStopped(eventsPerSecond / run.eventsPerWrite());
+                sendUntilStopped(stream, eventsPerSecond / run.eventsPerWrite());
                 return null;
               });
     }
@@ -116,8 +122,8 @@ final class Writer {
     return firstFailure;
   }
 
-  private void sendUntilStopped(double writesPerSecond) throws IOException, InterruptedException {
-    LiveWrites stream = before.stream(run);
+  private void sendUntilStopped(WriteStream stream, double writesPerSecond)
+      throws IOException, InterruptedException {
     Pacer pacer = new Pacer(run.first(), writesPerSecond);
     long reservedEnd = run.end();
     while (!stopping) {

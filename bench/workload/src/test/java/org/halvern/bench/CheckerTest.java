@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.halvern.client.Answer;
 import org.halvern.language.ParsedQuery;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Event;
 import org.halvern.reference.Reference;
 import org.halvern.synthetic.AnswerForm;
@@ -98,8 +99,11 @@ class CheckerTest {
     Sample sample = new Sample(population, population.patients(), 1, 1);
     Check check =
         new Check(
-            timed, Received.of(new Answer.Complete(new ObjectMapper().valueToTree(body))), sample);
-    new Checker(manifest, deliveries, sample).examine(List.of(check), Stages.SILENT);
+            timed,
+            Received.of(new Answer.Complete(new ObjectMapper().valueToTree(body))),
+            sample,
+            _ -> List.of());
+    new Checker(manifest, population, deliveries, sample).examine(List.of(check), Stages.SILENT);
     assertThat(check.undecided()).isZero();
     return check.fault();
   }
@@ -148,7 +152,8 @@ class CheckerTest {
       for (int claimed : List.of(1000 * weight, 1000 * weight + 1, 1300 * weight)) {
         var tallies =
             new TallyCheck(
-                new ObjectMapper().readTree("{\"attrition\":[{\"count\":" + claimed + "}]}"));
+                new ObjectMapper().readTree("{\"attrition\":[{\"count\":" + claimed + "}]}"),
+                List.of("first"));
         for (int patient = 0; patient < 1000; patient++) {
           tallies.add(List.of(Map.of(TallyCheck.stage(0), 1.0)), weight);
         }
@@ -158,8 +163,18 @@ class CheckerTest {
   }
 
   @Test
+  void aRowOnExitsMayBeLeftOutOnlyIfNobodyLeft() throws IOException {
+    JsonNode answer = new ObjectMapper().readTree("{\"attrition\":[{\"count\":1}]}");
+    for (double withExit : List.of(1.0, 0.0)) {
+      var tallies = new TallyCheck(answer, List.of("first", AsWritten.HAS_EXIT));
+      tallies.add(List.of(Map.of(TallyCheck.stage(0), 1.0, TallyCheck.stage(1), withExit)), 1);
+      assertThat(tallies.fault().isEmpty()).isEqualTo(withExit == 1);
+    }
+  }
+
+  @Test
   void regeneratedHistoriesAreTheNetworksLiveEvents() {
-    Histories histories = new Histories(manifest, _ -> true);
+    Histories histories = new Histories(manifest, population, _ -> true);
     List<Event> regenerated =
         IntStream.range(0, population.patients())
             .mapToObj(histories::latest)

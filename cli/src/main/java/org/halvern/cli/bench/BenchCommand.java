@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +17,7 @@ import org.halvern.bench.Report;
 import org.halvern.bench.Target;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
+import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.client.HalvernClient;
 import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.LiveWrites;
@@ -33,6 +35,8 @@ import picocli.CommandLine.Option;
     })
 public final class BenchCommand extends HalvernCommand {
   private static final int DEFAULT_QUERIES = 400;
+  private static final int OMOP_CHECKED_PATIENTS = 2_000;
+  private static final int OMOP_CHECKED_ANSWERS = 100;
   private static final int MOST_QUERIES = 100_000;
   private static final int DEFAULT_WRITES_PER_SECOND = 5_000;
 
@@ -75,7 +79,7 @@ public final class BenchCommand extends HalvernCommand {
       paramLabel = "FORM",
       description =
           "What queries ask for: page (attrition and breakdown), count, members, index, export"
-              + " (default: all, 50 to 35 to 5 to 5 to 5; count if --with is given).")
+              + " (default: all, 50 to 35 to 5 to 5 to 5; page with OMOP; count if --with is given).")
   private Set<AnswerForm> forms = new HashSet<>();
 
   @Option(
@@ -108,7 +112,7 @@ public final class BenchCommand extends HalvernCommand {
       names = "--check-patients",
       paramLabel = "N",
       description =
-          "Random patients to check, besides the chronic ones (default: everyone up to 250,000, and otherwise 100,000).")
+          "Random patients to check, besides the chronic ones (default: everyone up to 250,000, and otherwise 100,000; with OMOP 2,000).")
   private @Nullable Integer checkedPatients;
 
   @Option(
@@ -125,8 +129,8 @@ public final class BenchCommand extends HalvernCommand {
   @Option(
       names = "--check-answers",
       paramLabel = "N",
-      description = "The most answers to check over all shapes (default: no limit).")
-  private int checkedAnswers = Integer.MAX_VALUE;
+      description = "The most answers to check over all shapes (default: no limit; with OMOP 100).")
+  private @Nullable Integer checkedAnswers;
 
   @Option(
       names = "--csv",
@@ -139,7 +143,7 @@ public final class BenchCommand extends HalvernCommand {
     Target target = workload.target();
     Report report;
     try (HalvernClient _ = target.client()) {
-      Benchmark.Settings settings = settings(target.manifest().patients());
+      Benchmark.Settings settings = settings(target);
       report = new Benchmark(target, settings, WorkloadOptions.progressBars(err())).run();
     }
     report.print(out());
@@ -149,7 +153,9 @@ public final class BenchCommand extends HalvernCommand {
     return report.passed() ? ExitCode.DONE : ExitCode.FAILED;
   }
 
-  private Benchmark.Settings settings(int patients) {
+  private Benchmark.Settings settings(Target target) throws IOException {
+    int patients = target.manifest().patients();
+    boolean isOmop = target.manifest().omop() != null;
     long implied =
         mode == Mode.OPEN ? Math.ceilDiv((long) seconds * queriesPerHour, 3600) : DEFAULT_QUERIES;
     long count = queries == null ? implied : queries;
@@ -157,7 +163,13 @@ public final class BenchCommand extends HalvernCommand {
         Objects.requireNonNullElse(
             writesPerSecond, mode == Mode.SERIAL ? 0 : DEFAULT_WRITES_PER_SECOND);
     int sample =
-        Objects.requireNonNullElse(checkedPatients, patients <= 250_000 ? patients : 100_000);
+        Objects.requireNonNullElse(
+            checkedPatients,
+            isOmop ? OMOP_CHECKED_PATIENTS : patients <= 250_000 ? patients : 100_000);
+    int answers =
+        Objects.requireNonNullElse(
+            checkedAnswers, isOmop ? OMOP_CHECKED_ANSWERS : Integer.MAX_VALUE);
+    Set<AnswerForm> usualForms = isOmop ? Set.of(AnswerForm.PAGE) : Set.of(AnswerForm.values());
     require(
         count >= 1 && count <= MOST_QUERIES, "a run has from 1 to " + MOST_QUERIES + " queries");
     require(
@@ -167,7 +179,7 @@ public final class BenchCommand extends HalvernCommand {
         writeRate >= 0 && checksPerShape >= 0,
         "--writes-per-second and --checks-per-shape cannot be negative");
     require(
-        checkedAnswers > 0 && checkedChronicPatients > 0,
+        answers > 0 && checkedChronicPatients > 0,
         "--check-answers and --check-chronic must be at least 1");
     require(mode != Mode.WRITES || writeRate > 0, "--mode writes needs some writes");
     require(
@@ -176,18 +188,24 @@ public final class BenchCommand extends HalvernCommand {
     return new Benchmark.Settings(
         mode,
         workload.shapes(),
-        !forms.isEmpty()
-            ? forms
-            : extras.isEmpty() ? Set.of(AnswerForm.values()) : Set.of(AnswerForm.COUNT),
+        !forms.isEmpty() ? forms : extras.isEmpty() ? usualForms : Set.of(AnswerForm.COUNT),
         workload.querySeed(),
         (int) count,
         queriesPerHour,
         Duration.ofSeconds(seconds),
         new Asking(extras, Duration.ofMillis(timeoutMillis)),
+        workload.warmUpShapes(),
         workload.warmUp(),
         alreadyWarm,
         writeRate,
         eventsPerRequest,
-        new Benchmark.Checking(checksPerShape, checkedAnswers, sample, checkedChronicPatients));
+        new Benchmark.Checking(
+            checksPerShape,
+            answers,
+            sample,
+            checkedChronicPatients,
+            isOmop && checksPerShape > 0
+                ? NetworkVocabulary.newest(target.client())
+                : _ -> List.of()));
   }
 }

@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.halvern.bench.Manifest;
 import org.halvern.bench.PopulationLoader;
 import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
+import org.halvern.cli.common.InputFiles;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.cli.common.ShapeOptions;
 import org.halvern.client.HalvernClient;
@@ -22,6 +24,8 @@ import org.halvern.formats.EventFileWriter;
 import org.halvern.model.Draft;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.synthetic.Population;
+import org.halvern.synthetic.omop.OmopFolder;
+import org.halvern.synthetic.omop.OmopRecipe;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -30,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "generate",
     description = {
-      "Makes synthetic patients, as event files or straight into a cluster.",
+      "Makes synthetic patients, as event files, as OMOP, or straight into a cluster.",
       "A patient has 500 events on average, so 200,000 patients are 100 million events. The same"
           + " seed and sites give the same events on any machine, and repeating a run changes"
           + " nothing."
@@ -56,6 +60,19 @@ public final class GenerateCommand extends HalvernCommand {
 
     @Option(names = "--gzip", description = "Writes SITE.csv.gz instead.")
     boolean gzip;
+
+    @Option(
+        names = "--library",
+        paramLabel = "FILE",
+        description =
+            "Writes OMOP instead, in sites/SITE and vocabulary, with the concepts of these ATLAS definitions (JSON, one after another).")
+    @Nullable Path library;
+
+    @Option(
+        names = "--vocabulary-size",
+        paramLabel = "N",
+        description = "With --library: concepts to invent (default: 6000000, as Athena has).")
+    @Nullable Integer concepts;
   }
 
   private static final class ToCluster {
@@ -133,7 +150,10 @@ public final class GenerateCommand extends HalvernCommand {
         patients >= 1 && patients <= MOST_PATIENTS,
         "--patients must be from 1 to " + MOST_PATIENTS);
     require(fromPatient >= 0 && fromPatient < patients, "--from-patient must be below --patients");
-    if (destination.files != null) {
+    if (destination.files != null && destination.files.library != null) {
+      writeOmop(destination.files, destination.files.library);
+    } else if (destination.files != null) {
+      require(destination.files.concepts == null, "--vocabulary-size needs --library");
       writeFiles(destination.files);
     } else if (destination.cluster != null) {
       load(destination.cluster);
@@ -176,6 +196,26 @@ public final class GenerateCommand extends HalvernCommand {
             seconds,
             loader.totalEvents() / seconds,
             stored);
+  }
+
+  private void writeOmop(ToFiles to, Path library) throws IOException {
+    int concepts = Objects.requireNonNullElse(to.concepts, OmopRecipe.ATHENA_CONCEPTS);
+    require(
+        concepts >= 1 && concepts <= OmopRecipe.ATHENA_CONCEPTS,
+        "--vocabulary-size must be from 1 to " + OmopRecipe.ATHENA_CONCEPTS);
+    require(fromPatient == 0, "--from-patient cannot be used with --library");
+    InputFiles.requireReadable(library);
+    Population population = new Population(seed, ShapeOptions.siteNames(to.sites), patients);
+    List<String> sites = chosenSites(population);
+    var recipe = new OmopRecipe(seed, population.sites(), patients, concepts);
+    long rows;
+    try (var progress = ProgressDisplay.of(err(), "Writing rows", ProgressDisplay.UNKNOWN)) {
+      rows = new OmopFolder(to.folder).write(recipe, library, sites, progress::add);
+    }
+    out()
+        .printf(
+            "%s of %s and a vocabulary written to %s%n",
+            counted(rows, "row"), counted(sites.size(), "site"), to.folder);
   }
 
   private void writeFiles(ToFiles to) throws IOException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.halvern.bench.Manifest;
 import org.halvern.bench.Stages;
 import org.halvern.bench.Target;
@@ -20,13 +21,19 @@ import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.model.Refusal;
 import org.halvern.synthetic.Population;
 import org.halvern.synthetic.Shape;
+import org.halvern.synthetic.SyntheticData;
 import org.halvern.synthetic.Workload;
+import org.halvern.synthetic.omop.OmopFolder;
+import org.halvern.synthetic.omop.OmopPopulation;
+import org.halvern.synthetic.omop.OmopRecipe;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What every benchmark is told: the cluster, the synthetic data in it, and the queries to ask. */
 public final class WorkloadOptions {
+  private static final int WARM_UP_DEFINITIONS = 30;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
   @Option(
@@ -40,15 +47,24 @@ public final class WorkloadOptions {
   private @Nullable Long seed;
 
   @Option(
+      names = "--omop",
+      paramLabel = "FOLDER",
+      description =
+          "The cluster was loaded from this folder of generate --library, whose definitions are then the queries.")
+  private @Nullable Path omop;
+
+  @Option(
       names = "--shapes",
       split = ",",
       paramLabel = "NAME",
-      description = "Only these shapes of query, or classes: everyday, heavy, adversarial.")
+      description =
+          "Only these shapes of query, or classes: everyday, heavy, adversarial. With OMOP, ids of definitions.")
   private List<String> shapeNames = new ArrayList<>();
 
   @Option(
       names = "--kept-back",
-      description = "Uses the second set of shapes, which is for final figures and not for tuning.")
+      description =
+          "Uses the second set of shapes, or a third of the definitions, which are for final figures and not for tuning.")
   private boolean keptBack;
 
   @Option(
@@ -69,21 +85,54 @@ public final class WorkloadOptions {
     Path folder = cluster.directory().root();
     List<String> sites = cluster.config().sites();
     Optional<Manifest> stored = Manifest.read(folder);
+    OmopFolder files = omopFolder().orElse(null);
+    if (files != null) {
+      OmopRecipe recipe = files.recipe();
+      require(
+          Set.copyOf(sites).equals(Set.copyOf(recipe.sites())),
+          files.root() + " was made for the sites " + String.join(",", recipe.sites()));
+      require(patients == null && seed == null, "an OMOP folder has its own patients and seed");
+      var outlines = new Population(recipe.seed(), sites, recipe.patients());
+      return target(
+          Manifest.of(folder, outlines, files.root().toString()),
+          new OmopPopulation(recipe, files.library()));
+    }
     int patientCount =
         Objects.requireNonNullElse(patients, stored.map(Manifest::patients).orElse(0));
     require(
         patientCount > 0,
         "the cluster has no synthetic data; first run: halvern generate --dir "
             + folder
-            + " --patients 20000");
+            + " --patients 20000 (or, if it was loaded from generate --library, give --omop)");
     long dataSeed = Objects.requireNonNullElse(seed, stored.map(Manifest::seed).orElse(1L));
     Manifest manifest = Manifest.of(folder, new Population(dataSeed, sites, patientCount));
-    Inspector inspector = new Inspector(cluster.directory(), cluster.config(), cluster.client());
-    return new Target(inspector.client(), folder, manifest, () -> cpuMillis(inspector));
+    return target(manifest, manifest.population());
   }
 
-  public List<Shape> shapes() {
-    List<Shape> all = keptBack ? Workload.KEPT_BACK_SHAPES : Workload.SHAPES;
+  /** As it is given, or as it was in an earlier run on this cluster. */
+  public Optional<OmopFolder> omopFolder() throws IOException {
+    return (omop != null
+            ? Optional.of(omop.toAbsolutePath())
+            : Manifest.read(cluster.directory().root()).map(Manifest::omop).map(Path::of))
+        .map(OmopFolder::new);
+  }
+
+  /** Never definitions that are kept back, so that those are new to the nodes when timed. */
+  public List<Shape> warmUpShapes() throws IOException {
+    OmopFolder files = omopFolder().orElse(null);
+    List<Shape> tuning = files == null ? List.of() : files.library().shapes(false);
+    return tuning.isEmpty()
+        ? shapes()
+        : tuning.subList(0, Math.min(tuning.size(), WARM_UP_DEFINITIONS));
+  }
+
+  public List<Shape> shapes() throws IOException {
+    OmopFolder files = omopFolder().orElse(null);
+    List<Shape> all =
+        files != null
+            ? files.library().shapes(keptBack)
+            : keptBack ? Workload.KEPT_BACK_SHAPES : Workload.SHAPES;
+    require(!all.isEmpty(), "no definition is left; those whose id divides by 3 are --kept-back");
     for (String name : shapeNames) {
       require(
           all.stream().anyMatch(shape -> isCalled(shape, name)),
@@ -116,6 +165,12 @@ public final class WorkloadOptions {
     if (!condition) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, message);
     }
+  }
+
+  private Target target(Manifest manifest, SyntheticData data) throws IOException {
+    Inspector inspector = new Inspector(cluster.directory(), cluster.config(), cluster.client());
+    return new Target(
+        inspector.client(), cluster.directory().root(), manifest, data, () -> cpuMillis(inspector));
   }
 
   private static boolean isCalled(Shape shape, String name) {

@@ -1,6 +1,8 @@
 package org.halvern.language;
 
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -39,7 +41,7 @@ public final class DataChecks {
   private final List<Selector> eventProbes = new ArrayList<>();
   private final List<Selector> unitProbes = new ArrayList<>();
   private final Map<String, Integer> probesByCode = new LinkedHashMap<>();
-  private final Map<String, Integer> probesByTag = new LinkedHashMap<>();
+  private final List<Map.Entry<String, Integer>> probesByTag = new ArrayList<>();
   private final List<Compared> comparisons = new ArrayList<>();
   private final List<Integer> probesOfAnyUnit = new ArrayList<>();
 
@@ -66,12 +68,12 @@ public final class DataChecks {
   DataChecks(
       Query query,
       Map<String, Selector> writtenCodes,
-      Map<String, Selector> writtenTags,
+      ListMultimap<String, Selector> writtenTags,
       List<Selector> askedOfTables,
       BiFunction<Selector.Valued, String, Refusal> refuse) {
     this.refuse = refuse;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
-    writtenTags.forEach((text, holders) -> probesByTag.put(text, probe(holders)));
+    writtenTags.forEach((text, holders) -> probesByTag.add(Map.entry(text, probe(holders))));
     addComparisons(query);
     addMeasurements(new Measurements(query.cohort()));
     Sensitivity sensitivity = new Sensitivity(query.cohort());
@@ -209,7 +211,7 @@ public final class DataChecks {
 
   /** The codes and prefixes, as written, that no site which answered has. */
   public List<String> unmatchedCodes(Census census) {
-    return unmatched(probesByCode, census);
+    return unmatched(probesByCode.entrySet(), census);
   }
 
   /** The tags, as {@code key=value} or a number's key, that no event of their codes has. */
@@ -217,10 +219,12 @@ public final class DataChecks {
     return unmatched(probesByTag, census);
   }
 
-  private static List<String> unmatched(Map<String, Integer> probesByText, Census census) {
-    return probesByText.entrySet().stream()
+  private static List<String> unmatched(
+      Collection<Map.Entry<String, Integer>> probesByText, Census census) {
+    return probesByText.stream()
         .filter(text -> !census.hasEvents(text.getValue()))
         .map(Map.Entry::getKey)
+        .distinct()
         .toList();
   }
 

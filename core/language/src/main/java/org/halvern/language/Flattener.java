@@ -50,6 +50,7 @@ final class Flattener {
 
   /** The selector of a step or a guard. */
   Selector flatten(Selector written) {
+    tags.startSelector();
     Selector flat = flatten(written, UNQUALIFIED);
     return asWritten ? roots.computeIfAbsent(flat, Selector.Written::new) : flat;
   }

@@ -1,8 +1,10 @@
 package org.halvern.language;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,10 +22,13 @@ final class WrittenTags {
   /** One that nobody has costs each site a read of its codes' tags. */
   private static final int MOST_SEARCHED = Limits.STEPS_AND_GUARDS;
 
-  private record Use(UnaryOperator<Selector> test, List<Selector> askedOf) {}
+  private record Use(
+      String text, int selector, UnaryOperator<Selector> test, List<Selector> askedOf) {}
 
-  private final Map<String, Use> uses = new LinkedHashMap<>();
+  private final List<Use> uses = new ArrayList<>();
+  private final Map<String, Use> lastUses = new HashMap<>();
   private final boolean asWritten;
+  private int selector;
 
   /**
    * @param asWritten if so, OMOP's own cells are left out: a shared definition lists many values
@@ -31,6 +36,11 @@ final class WrittenTags {
    */
   WrittenTags(boolean asWritten) {
     this.asWritten = asWritten;
+  }
+
+  /** Each step or guard is judged alone, so a tag that is right in one excuses no other. */
+  void startSelector() {
+    selector++;
   }
 
   /**
@@ -56,22 +66,27 @@ final class WrittenTags {
   }
 
   private void add(String text, Selector of, UnaryOperator<Selector> test) {
-    if (uses.size() < MOST_SEARCHED || uses.containsKey(text)) {
-      uses.computeIfAbsent(text, _ -> new Use(test, new ArrayList<>())).askedOf().add(of);
+    Use last = lastUses.get(text);
+    int repeats = uses.size() - lastUses.size();
+    if (last != null && (last.selector() == selector || repeats == MOST_SEARCHED)) {
+      last.askedOf().add(of);
+    } else if (last != null || lastUses.size() < MOST_SEARCHED) {
+      var use = new Use(text, selector, test, new ArrayList<>(List.of(of)));
+      uses.add(use);
+      lastUses.put(text, use);
     }
   }
 
-  /** For each {@code key=value} or key, the events of its codes that have it. */
-  Map<String, Selector> holders() {
+  /** For each {@code key=value} or key, and each selector with it, the events that have it. */
+  ListMultimap<String, Selector> holders() {
     var bare = new BareCodes();
-    Map<String, Selector> holders = new LinkedHashMap<>();
-    uses.forEach(
-        (text, use) -> {
-          Set<Selector> seen = Sets.newIdentityHashSet();
-          List<Selector> codes = use.askedOf().stream().map(bare::of).filter(seen::add).toList();
-          Selector all = codes.size() == 1 ? codes.getFirst() : new Selector.AnyOf(codes);
-          holders.put(text, use.test().apply(all));
-        });
-    return holders;
+    ImmutableListMultimap.Builder<String, Selector> holders = ImmutableListMultimap.builder();
+    for (Use use : uses) {
+      Set<Selector> seen = Sets.newIdentityHashSet();
+      List<Selector> codes = use.askedOf().stream().map(bare::of).filter(seen::add).toList();
+      Selector all = codes.size() == 1 ? codes.getFirst() : new Selector.AnyOf(codes);
+      holders.put(use.text(), use.test().apply(all));
+    }
+    return holders.build();
   }
 }

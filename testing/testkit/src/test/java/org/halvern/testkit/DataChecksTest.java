@@ -157,6 +157,20 @@ class DataChecksTest {
   }
 
   @Test
+  void aTagThatIsRightInOneSelectorIsStillUnmatchedInAnother() {
+    String right = "('A' WITH 'type=T')";
+    String wrong = "('B' WITH 'type=T')";
+    for (String query :
+        List.of(
+            right + " AND NOT " + wrong,
+            right + " AND NOT " + wrong + " WITHIN 3 DAYS AFTER IT",
+            wrong + " THEN " + right + " THEN " + wrong)) {
+      assertThat(unmatchedTags(query)).as(query).containsExactly("type=T");
+    }
+    assertThat(unmatchedTags(right + " THEN " + right)).isEmpty();
+  }
+
+  @Test
   void asWrittenOnlyATagThatOmopCannotHaveIsUnmatched() {
     assertThat(unmatchedTags("AS WRITTEN; 'A' WITH 'table=death' WHERE 'type_id' IN 'U'"))
         .isEmpty();

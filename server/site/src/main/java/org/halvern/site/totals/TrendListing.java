@@ -2,7 +2,6 @@ package org.halvern.site.totals;
 
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
-import com.carrotsearch.hppc.IntIntHashMap;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,7 +9,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.halvern.model.Times;
-import org.halvern.node.summaries.FutureEvents;
 import org.halvern.node.summaries.SiteTrends;
 import org.halvern.node.summaries.Trend;
 import org.halvern.node.summaries.Trends;
@@ -37,8 +35,7 @@ final class TrendListing implements CodeVisitor {
   /** For each patient, the number of the last code that they had, or 0. */
   private final int[] lastCodes;
 
-  /** By patient, of this code. */
-  private IntIntHashMap lastFutureDays = new IntIntHashMap();
+  private final FutureDays futureDays = new FutureDays();
 
   private int codeNumber = 1;
   private int patientsOfCode;
@@ -84,10 +81,8 @@ final class TrendListing implements CodeVisitor {
       int daysAgo = (int) ((future - 1 - time) / SECONDS_PER_DAY);
       ofCode.add(
           daysAgo < DAYS_LOOKED_UP ? monthsOfDaysAgo[daysAgo] : Trends.monthOf(time), patient);
-    } else if (lastFutureDays.size() < Trends.LARGEST_CROWD
-        || lastFutureDays.containsKey(patient)) {
-      int day = (int) (time / SECONDS_PER_DAY);
-      lastFutureDays.put(patient, Math.max(day, lastFutureDays.get(patient)));
+    } else {
+      futureDays.add(patient, (int) (time / SECONDS_PER_DAY));
     }
   }
 
@@ -99,16 +94,8 @@ final class TrendListing implements CodeVisitor {
       Trend.Builder trend = ofCode.ofCode().setCode(code).setPatients(patientsOfCode);
       trends.add(patientsOfCode, SiteTrends.newBuilder().addCodes(trend));
     }
-    if (!lastFutureDays.isEmpty()) {
-      int[] days = Arrays.stream(lastFutureDays.values().toArray()).sorted().toArray();
-      FutureEvents.Builder events =
-          FutureEvents.newBuilder()
-              .setCode(code)
-              .setPatients(days.length)
-              .setLastDayOfAll(days[0])
-              .setLastDayOfAny(days[days.length - 1]);
-      futures.add(patientsOfCode, SiteTrends.newBuilder().addFuture(events));
-      lastFutureDays = new IntIntHashMap();
+    if (!futureDays.isEmpty()) {
+      futures.add(patientsOfCode, SiteTrends.newBuilder().addFuture(futureDays.take(code)));
     }
     if (!code.startsWith(NO_SIGN_OF_A_FEED)) {
       ofSite.addAll(ofCode);

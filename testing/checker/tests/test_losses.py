@@ -173,6 +173,25 @@ def issued_tokens_are_refused_though_half_of_the_sites_are_up(story: Story, plan
     story.history.all(Answer)[-1].body["error"] = "the ledger has restarted, and trusts issued tokens once…"
 
 
+@plants(Planted, "stays-available", faults_known=True)
+def issued_tokens_are_refused_though_most_ledger_nodes_ran_on(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"][: 1 if planted else 2], 1)
+    story.fault("down", GROUPS["a"] + GROUPS["b"], 30)
+    story.now += 15
+    story.refuse_query(503)
+    story.history.all(Answer)[-1].body["error"] = "the ledger has restarted, and trusts issued tokens once…"
+
+
+@plants(Planted, "incomplete-tight", faults_known=True)
+def there_is_no_upper_bound_though_most_ledger_nodes_ran_on(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"][: 1 if planted else 2], 1)
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    body = story.ask_without_b(0, 0, [], 0).body
+    body["canBeFinished"] = True
+    del body["undeterminedCount"]
+
+
 @plants(Planted, "finishes")
 def an_answer_cannot_be_finished_though_nothing_was_lost(story: Story, planted: bool) -> None:
     story.ask_without_b(0, 0, [], 0).body["canBeFinished"] = not planted

@@ -49,7 +49,7 @@ class Outages:
         return not limping and self.has_majority(group, start, end)
 
     def may_be_unconfirmed(self, site: str, start: float, end: float) -> bool:
-        """True if the ledger may have restarted, and most of the site's replicas may not have met it since."""
+        """True if most ledger nodes may have restarted, and most of the site's replicas may not have met them since."""
         if site not in self.groups:
             return False
         returns = [excused_until(fault) + 0.001 for fault in self.touching(self.groups[site], -inf, end)]
@@ -58,7 +58,10 @@ class Outages:
             moments = (time for time in [since, *returns] if since <= time < start - PING_SECONDS)
             return any(self.has_majority(site, time, time + PING_SECONDS) for time in moments)
 
-        return not all(has_met(excused_until(fault)) for fault in self.touching(self.groups["ledger"], -inf, end))
+        return not all(
+            self.has_majority("ledger", fault.start, min(end, excused_until(fault))) or has_met(excused_until(fault))
+            for fault in self.touching(self.groups["ledger"], -inf, end)
+        )
 
     def down_throughout(self, group: str, start: float, end: float) -> int:
         faults = [

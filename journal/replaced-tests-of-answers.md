@@ -17,6 +17,8 @@ A model that wrote none of these changes compared each with the test that it rep
 | The checker, on issued tokens (fdb84bf7) | Their refusal is excused while most sites may be unconfirmed. | The rule is the manual's, and needs that refusal's own words. **It was too loose**, since a fault of one ledger node set it off. [Mended](bugs/checker-excuses-one-ledger-node.md), also for the upper bound. |
 | The checker, on a correction's other site (7bab703a) | That site may be missing only while the correction is open. | Right by the manual, and stricter than the excuse before it. It ends at the first acknowledgment or withdrawal. It had the same fault, and has the same fix. |
 
+That model itself changed the data of `BlurredNotesTest`. It compares all notes of two codes that only site a had, so the new note on a lacking code failed it by chance, as each code's secret number fell. Site b now has both codes too. No assertion changed.
+
 ## What the same model tried on clusters
 
 - **The index of tags.** Release 0.3.0 loaded 20,229 patients of OMOP over three sites. Then came 13,500 writes that retracted rows, changed their codes, dates and tags, or added rows with further values of a tag. The last 4,500 were sent to each release separately. 79 ATLAS definitions and 170 random filters ran on three snapshots. All 747 answers had the same members and index dates in both releases, or the same refusal (57). Twelve agreed with `verify`.

@@ -60,6 +60,8 @@ class BlurredNotesTest {
     CLUSTER.run("load", "--site=b", CLUSTER.file("b.csv", header + b)).succeeded();
     earlier = CLUSTER.client().query(QueryRequest.of("\"GROWS\"")).snapshotId();
     String later = rows(40, "GROWS,2019-02-01,,") + rows(40, "NEW_UNIT,2019-02-02,1,g");
+    // Or b would be noted as lacking these two, each by its own secret number.
+    later += rows(40, "ODD_UNIT,2019-02-03,1,mg") + rows(40, "ONE_BOUND,2019-02-03,1,mg");
     CLUSTER.run("load", "--site=b", CLUSTER.file("later.csv", header + later)).succeeded();
     String secret = CLUSTER.run("token create", "reader", "--role=counts").succeeded().out();
     counts = "--token-file=" + CLUSTER.file("reader.token", secret);

@@ -109,7 +109,10 @@ The rule was that a delta's stop which kept rows make needless may become the ri
 | `CorrectedRowsTest`, on a retraction after a dealt load's check | Replaced by `CorrectedWhileDealtTest`, which has the same race through the command. |
 | `CorrectedRowsTest`, on a death that has moved, and `atlas-correction-without-its-row` | Both were marked as known bugs, and now demand a refusal in place of the wrong answer. |
 | `RowsInTwoLoadsTest`, on the repeat of a dealt delta | Stricter, with the same fault: the repeat must move the dates, where it had to stop. |
+| `LoadAgainTest`, on a resource's latest version | As strict about events. Outdated resources are reported as skipped rows. |
+| `FullMemoryTest` on merges and deaths, `CorrectedRowsTest` on a row that gains tags, and three withdrawals in `fhir-rules.txt` | Deleted with the code that they tested. The site no longer holds or is sent any of these. |
 | `PatientPilesTest` | Moved to `PilesTest` with its code. |
+| `RefreshModelTest.aFhirServer` | Changed by the one who judged, and stricter: a delta of bare changes, or to a new site, may no longer stop. |
 
 ### Others
 
@@ -117,6 +120,7 @@ The rule was that a delta's stop which kept rows make needless may become the ri
 | --- | --- |
 | `RecoveryTest`, `RollbackTest` | Stricter: an unconfirmed site must be unknown, so that it gives no bound. `RollbackTest` passes over that one flag, and still compares the versions. |
 | The history checker, on bounds | Stricter after a loss: no upper bound from the loss on, and `canBeFinished` is checked. It excuses a missing bound, and a refused token, only while a site may be unconfirmed. |
+| The history checker, on missing sites | It first excused any site that had ever shared a correction with an unconfirmed one. That was **weaker** than need be, and it now excuses only a correction that is still open. |
 | `BlurredProbesTest` | **Narrower**, by design: a tag's single value is now a probe. Numbers and dates still may not be. |
 | `CodeSearchTest` | A blurred answer may now have a note, but none on units. |
 | `LargeReadTest`, on free text | Deleted with the limit that it tested. `CodeSearchTest` still has 1.2 million such series. |

@@ -40,7 +40,7 @@ final class RefreshModelTest {
     return LongStream.range(first, first + Long.getLong("refresh.seeds", 2));
   }
 
-  /** For the formats that share most of their code with OMOP. */
+  /** For a format that shares most of its code with OMOP. */
   static LongStream fewerSeeds() {
     return System.getProperty("refresh.seeds") == null ? seeds().skip(1) : seeds();
   }
@@ -75,7 +75,7 @@ final class RefreshModelTest {
   }
 
   @ParameterizedTest
-  @MethodSource("fewerSeeds")
+  @MethodSource("seeds")
   void medsRecords(long seed) throws IOException {
     tell(seed, MedsRecords::new);
   }

@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,43 @@ final class RefreshModelTest {
   @MethodSource("fewerSeeds")
   void syntheaRecords(long seed) throws IOException {
     tell(seed, SyntheaRecords::new);
+  }
+
+  /** About one FHIR story in five meets this in a longer run. */
+  @Test
+  @KnownBug("the codes of a Medication that is gone")
+  void anEmptyFileReplacesTheMedications() throws IOException {
+    String order = Fhir.lines(List.of(Fhir.order("o", 1, "p", "2024-01-10", "m")));
+    String drug = Fhir.lines(List.of(Fhir.medication("m", 1, "7")));
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      for (String drugs : List.of(drug, "")) {
+        Path whole = sites.folder("MedicationRequest.ndjson", order, "Medication.ndjson", drugs);
+        sites.load(whole, "--replace", "--yes").succeeded();
+      }
+      assertThat(sites.with("RXNORM:7")).as("the codes of a Medication that is gone").isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug("the row that waited for its encounter")
+  void aSyntheaRowWithNoDateOutlastsOthersOfItsEncounter() throws IOException {
+    String conditions = "PATIENT,ENCOUNTER,CODE,START\n";
+    List<List<String>> parts =
+        List.of(
+            List.of("conditions.csv", conditions + "p,v,1,\n"),
+            List.of("conditions.csv", conditions + "p,v,2,2024-03-02\n"),
+            List.of(
+                "encounters.csv", "Id,PATIENT,START,ENCOUNTERCLASS\nv,p,2024-03-01,wellness\n"));
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      for (List<String> part : parts) {
+        String patients = "Id,BIRTHDATE,GENDER\np,1950-05-05,F\n";
+        Path delta = sites.folder("patients.csv", patients, part.getFirst(), part.getLast());
+        sites.load(delta, "--add", "--yes").succeeded();
+      }
+      assertThat(sites.with("SNOMED:1"))
+          .as("the row that waited for its encounter")
+          .containsExactly("p 2024-03-01");
+    }
   }
 
   private void tell(long seed, Function<Random, InventedRecords> format) throws IOException {

@@ -87,7 +87,7 @@ public final class Suspects {
     return pairs.isEmpty()
         ? List.of()
         : List.of(
-            ("these events were corrected or retracted by id, and their rows have left the extract. For"
+            ("these events were corrected or retracted by id, and this load lacks their rows. For"
                     + " each, a new row of the same patient and code has come, which may be the same one,"
                     + " changed. Give --yes to save those beside the corrections, and retract by its new"
                     + " id any that is the same:%s")

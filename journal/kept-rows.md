@@ -67,6 +67,7 @@ So a touched patient is read twice, from the old rows with the old look-ups too.
 - **That the second reading is needed only where a site has corrections.** A test of a known bug began to pass, for the wrong reason: a death with no date now gets a new id with each delta, and a correction from last week's export was stored beside it. The old id must be refused, so every delta reads twice.
 - **That the site's stop for a changed corrected row would go on working.** It looked for a corrected row that the delta lacks, and with kept rows none is ever lacking. Events that come only from kept rows now carry a mark.
 - **That the order of rows does not matter.** Shuffling public data sets had changed no event. The model test found ties between MEDS rows, which have no key, that the order of the file decided.
+- **That a row with no event may yield to a new one with its key.** In Synthea the key is the encounter's, so another condition dropped one that waited for its date.
 - **That one source is one system.** Two public data sets under the default name now shared their concepts. The second listed two that the first had not, and a query by `OMOP:id` lost 5 of 17 patients. One load of both would do the same, but the load now says so. With no option it stops if it contradicts a listed concept or a specialty.
 - **That grouping rows a second time costs little.** Encoding and compressing them on the one thread that takes rows made reading 2 million take 14 s in place of 8.5 s. Both now run on other threads.
 
@@ -81,6 +82,10 @@ All of this ran on a shared machine with 32 cores and a load average of 30 to 12
 | 0.3.0 | 43 | 230 | 332 | 2,733 |
 | 0.3.0 | 95 | 471 | 459 | 2,734 |
 | Kept rows, still encoded on one thread | 59 | 320 | 446 | 2,073 |
+| Kept rows | 34 at its end, over 70 before | 354 | 598 | 2,075 |
+
+The command alone read and settled a fifth of those rows, three times in turn with 8 processors. 0.3.0 took 17.9 to 22.0 s and 106 to 121 processor seconds, and this build 18.8 to 21.2 s and 139 to 153.
+So it takes as long where cores are free, and over a quarter more work. That includes the other changes to the importers since 0.3.0.
 
 The site stored 2,786 MiB, and the folder kept 363. Temporary files shrank because the piles are now compressed.
 

@@ -104,7 +104,6 @@ final class RefreshModelTest {
   }
 
   @Test
-  @KnownBug("the row that waited for its encounter")
   void aSyntheaRowWithNoDateOutlastsOthersOfItsEncounter() throws IOException {
     String conditions = "PATIENT,ENCOUNTER,CODE,START\n";
     List<List<String>> parts =

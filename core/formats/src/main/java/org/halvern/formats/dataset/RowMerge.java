@@ -111,7 +111,7 @@ final class RowMerge {
           stops.furtherCause(cause);
         }
       } else if (outcomeOf(place).events().isEmpty()) {
-        goes[place] = true;
+        goes[place] = !reader.format().rulesOf(old.table()).sharesKeys();
       } else {
         stops.changedRow(rival);
       }

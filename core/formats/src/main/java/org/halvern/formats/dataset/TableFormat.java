@@ -17,6 +17,7 @@ public record TableFormat(List<Rules> tables, Consumer<List<Entry>> relate) {
    * @param columns all that the conversion may ask for. Only these are kept
    * @param referring gives the id of the shared row that a row names, such as a provider; or empty
    * @param isOnePerPatient whether a patient's later row takes the place of the earlier
+   * @param sharesKeys whether different rows have one key, such as their encounter's
    * @param conversion is called on many threads
    */
   public record Rules(
@@ -25,6 +26,7 @@ public record TableFormat(List<Rules> tables, Consumer<List<Entry>> relate) {
       List<String> columns,
       Table.Conversion<String> referring,
       boolean isOnePerPatient,
+      boolean sharesKeys,
       Table.Conversion<Entry> conversion) {}
 
   /** The place of a table among the {@link #tables}, or -1. */

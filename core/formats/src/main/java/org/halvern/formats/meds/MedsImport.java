@@ -171,7 +171,8 @@ public final class MedsImport {
             List.of("time", "code"),
             COLUMNS,
             row -> codes.stemOf(row.literal("code")),
-            false,
+            /* isOnePerPatient= */ false,
+            /* sharesKeys= */ true,
             reading::entry);
     return new TableFormat(List.of(rules), _ -> {});
   }

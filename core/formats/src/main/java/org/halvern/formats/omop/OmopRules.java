@@ -114,6 +114,7 @@ record OmopRules(
         Columns.of(List.of(idColumn, "person_id", "care_site_id", typeColumn), columns),
         columns.contains(PROVIDER_ID) ? row -> row.reference(PROVIDER_ID) : _ -> "",
         name.equals(PERSON) || name.equals(DEATH),
+        /* sharesKeys= */ false,
         row -> {
           var entry = new Entry(name, row.key(idColumn), row.patient("person_id"));
           entry.placeAt(sites.siteOf(careSite(row.place("care_site_id"))));

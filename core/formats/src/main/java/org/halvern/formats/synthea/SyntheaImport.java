@@ -117,7 +117,14 @@ public final class SyntheaImport {
       List<String> optional,
       Table.Conversion<Entry> conversion) {
     List<String> columns = Stream.concat(required.stream(), optional.stream()).toList();
-    return new Rules(name, required, columns, _ -> "", name.equals("patients"), conversion);
+    return new Rules(
+        name,
+        required,
+        columns,
+        _ -> "",
+        name.equals("patients"),
+        !name.equals("encounters"),
+        conversion);
   }
 
   private static Entry patient(Row row) {

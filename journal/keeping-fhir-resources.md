@@ -52,7 +52,7 @@ An event's id comes from its resource, so a refresh keeps it. The one exception 
 
 ## Cost
 
-The aim was a first load at most a fifth slower than release 0.3.0's. **That is not shown, and by CPU time it is missed.** These are first loads of the public Synthea export, repeated under new ids, into one replica. Old and new ran in turn on 32 cores with much other work, so the seconds on the clock say little.
+The aim was a first load at most a fifth slower than release 0.3.0's. **It is missed:** the last runs took 1.3 to 1.4 times as long, and 1.7 to 1.9 times the CPU time. These are first loads of the public Synthea export, repeated under new ids, into one replica. Old and new ran in turn on 32 cores with much other work, so the seconds on the clock vary widely.
 
 | Input | Other work (load average) | 0.3.0: seconds, and the command's CPU seconds | With kept resources |
 | --- | --- | --- | --- |
@@ -61,6 +61,9 @@ The aim was a first load at most a fifth slower than release 0.3.0's. **That is 
 | The same, after the changes below | 34 to 70 | 17, 68 | 31, 108 |
 | | | 21, 62 | 28, 97 |
 | | | 12, 61 | 23, 106 |
+| The same, ten parsing threads | 29 to 38 | 16, 73 | 20, 120 |
+| | | 13, 68 | 19, 126 |
+| | | 12, 70 | 16, 127 |
 | 2 million, 2.1 GB, ten parsing threads | 110 to 166 | 50, 101 | 92, 178 |
 
 The new load also makes a tenth more events, for the visits' reasons. The folder takes 91 bytes a resource.

@@ -88,9 +88,7 @@ final class RefreshModelTest {
     tell(seed, SyntheaRecords::new);
   }
 
-  /** About one FHIR story in five meets this in a longer run. */
   @Test
-  @KnownBug("the codes of a Medication that is gone")
   void anEmptyFileReplacesTheMedications() throws IOException {
     String order = Fhir.lines(List.of(Fhir.order("o", 1, "p", "2024-01-10", "m")));
     String drug = Fhir.lines(List.of(Fhir.medication("m", 1, "7")));

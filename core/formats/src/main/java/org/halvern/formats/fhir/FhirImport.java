@@ -102,7 +102,9 @@ public final class FhirImport {
     types.addAll(export.manifests().types());
     for (Path file : export.files()) {
       if (file.toFile().length() == 0) {
-        types.addAll(FhirFiles.typesNamedBy(file));
+        Stream.concat(FhirFiles.TYPES.stream(), References.KEPT.keySet().stream())
+            .filter(type -> FhirFiles.isNamedFor(type, file))
+            .forEach(types::add);
       }
     }
     types.removeAll(Set.of("", Bundles.TYPE));

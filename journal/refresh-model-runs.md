@@ -39,3 +39,51 @@ All 16 stories of seeds 0 to 3 failed, 13 of them at a needless stop. To see wha
 | 2 FHIR, 1 Synthea | A row with no date was missing, though another load had what dates it. |
 | 2 FHIR | Transfers to intensive care were missing or extra. |
 | 2 FHIR | A stay was left without its admission, and an order was lost under `--yes`. |
+
+### On kept rows
+
+The code changed between these runs, and most were cut short to take the next build. No run was long.
+
+| Seeds | Stories | Failed | Why |
+| --- | --- | --- | --- |
+| 0 to 8, tables | 27 | 8 | 2 for fault 1. In 6 the model changed from `--site` to `--deal`, which is rightly refused. |
+| 100 to 107, tables | 24 | 2 | Fault 1, and a stop after an unload that the model did not yet allow. |
+| 200 to 219, OMOP and Synthea | 40 | 1 | Fault 7. |
+| 0 to 11 and 20 to 49, FHIR | 42 | 5 | Fault 2, fault 3 twice, fault 4, and a new stop that the model did not yet allow. |
+| From 300 and 310, FHIR and MEDS | 10 | 4 | Fault 3 three times, and fault 5. |
+| From 1000 and 1100, all but Synthea | 33 | 8 | Fault 3 three times, fault 5 four times, and fault 6. |
+| From 2000 to 2500, with 1, 2, 4 and most of 5 mended | 41 | 2 | Fault 3. |
+| From 2600 to 2800, with all but 3 and 7 mended | 34 | 2 | Faults 3 and 7. |
+
+An earlier pass over seeds 100 to 109 showed that the model was too strict in two ways. A delta may stop at a new row of a corrected one's patient, code and date. And a correction may follow a row whose borrowed date has changed, with no stop.
+
+| Fault | What went wrong, with exit code 0 | State |
+| --- | --- | --- |
+| 1 | MEDS rows that tie in time were settled in file order, so a late admission lost its discharge. | Mended |
+| 2 | After `--instead-of`, undoing a merge doubled a corrected and recoded resource. | Mended |
+| 3 | A `--replace` with an empty `Medication`, `Substance` or `Location` file keeps the earlier ones. | **Open**, with a marked test |
+| 4 | A retracted discharge that had moved to another Encounter came back once the kept rows were lost. | Now a stop |
+| 5 | In MEDS, a correction took other events of its patient with it. It came with the fix of fault 1, and in part from pairing ids with an earlier release's. | Mended |
+| 6 | After `--instead-of`, a retracted resource came back when it was filed under another patient. | Mended |
+| 7 | A Synthea row that waited for its encounter was dropped by another row of that encounter. | Mended |
+
+For each mended fault but the first, a seed that had failed was run again and passed. The first seeds of fault 1 tell other stories since the model gained steps.
+
+### Beside the model
+
+**Upgrades.** The real releases 0.1.0, 0.2.0 and 0.3.0 each loaded every format that they read, with rows whose meaning has changed since. Of 55 like patients, each had one event corrected or retracted, or all, or none. The upgrade then took the whole reload, later deltas and a second reload. So did a dealt load of 0.3.0, and a folder that had gone through all three releases. Pinned snapshots kept their cohorts throughout.
+
+That found three faults, all since mended: a retracted sex and a corrected admission of 0.2.0's FHIR came back, and a visit's reason was left out with any one corrected event of it. In the last run from 0.1.0, a FHIR visit that had been retracted whole still gained its `REASON:` events.
+
+**An operator's day**, on real processes, with public data sets cut into a base and six monthly deltas, of which one row in 20 came late. Each run ended with the events of one first load.
+
+| Trial | Data |
+| --- | --- |
+| The deltas alone | GiBleed, at one site and dealt; MIMIC's demo |
+| 25 commands killed at random moments | Synthea's OMOP |
+| A folder that was lost, stale, cut short, damaged or copied | Synthea's OMOP. Each such delta was refused, and saved nothing. |
+| A site restored from before later deltas, or before the first load | Synthea's FHIR and OMOP |
+| A site killed during a dealt delta; two commands at once | Synthea's FHIR |
+| 804 retractions during loads | Synthea's FHIR. Two dealt loads were refused for a correction that crossed them. |
+
+Of some 45 names, addresses, notes and identifiers planted in the inputs, the kept rows had two in the clear: the text of a normal range that was no range, and an identifier that was a resource's only name for its visit.

@@ -122,6 +122,7 @@ The rule was that a delta's stop which kept rows make needless may become the ri
 | The history checker, on bounds | Stricter after a loss: no upper bound from the loss on, and `canBeFinished` is checked. It excuses a missing bound, and a refused token, only while a site may be unconfirmed. |
 | The history checker, on missing sites | It first excused any site that had ever shared a correction with an unconfirmed one. That was **weaker** than need be, and it now excuses only a correction that is still open. |
 | `BlurredProbesTest` | **Narrower**, by design: a tag's single value is now a probe. Numbers and dates still may not be. |
+| `BlurredNotesTest`, `PublicStudiesTest`, `SpelledByEarlierReleasesTest` | Only their inputs changed: two more codes at a site, a source name for a second data set, and a whole extract before the delta. |
 | `CodeSearchTest` | A blurred answer may now have a note, but none on units. |
 | `LargeReadTest`, on free text | Deleted with the limit that it tested. `CodeSearchTest` still has 1.2 million such series. |
 | The workbench's tests | As strict: they press one more button, and the test of a phone's chart is replaced by one of its new form. |

@@ -61,13 +61,13 @@ An earlier pass over seeds 100 to 109 showed that the model was too strict in tw
 | --- | --- | --- |
 | 1 | MEDS rows that tie in time were settled in file order, so a late admission lost its discharge. | Mended |
 | 2 | After `--instead-of`, undoing a merge doubled a corrected and recoded resource. | Mended |
-| 3 | A `--replace` with an empty `Medication`, `Substance` or `Location` file keeps the earlier ones. | **Open**, with a marked test |
+| 3 | A `--replace` with an empty `Medication`, `Substance` or `Location` file kept the earlier ones. | Mended |
 | 4 | A retracted discharge that had moved to another Encounter came back once the kept rows were lost. | Now a stop |
 | 5 | In MEDS, a correction took other events of its patient with it. It came with the fix of fault 1, and in part from pairing ids with an earlier release's. | Mended |
 | 6 | After `--instead-of`, a retracted resource came back when it was filed under another patient. | Mended |
 | 7 | A Synthea row that waited for its encounter was dropped by another row of that encounter. | Mended |
 
-For each mended fault but the first, a seed that had failed was run again and passed. The first seeds of fault 1 tell other stories since the model gained steps.
+For each fault but the first, a seed that had failed was run again and passed. No new seed has run since the last two fixes. The first seeds of fault 1 tell other stories since the model gained steps.
 
 ### Beside the model
 
@@ -79,7 +79,7 @@ That found three faults, all since mended: a retracted sex and a corrected admis
 
 | Trial | Data |
 | --- | --- |
-| The deltas alone | GiBleed, at one site and dealt; MIMIC's demo |
+| The deltas alone | GiBleed and Synthea's FHIR, at one site and dealt; MIMIC's demo |
 | 25 commands killed at random moments | Synthea's OMOP |
 | A folder that was lost, stale, cut short, damaged or copied | Synthea's OMOP. Each such delta was refused, and saved nothing. |
 | A site restored from before later deltas, or before the first load | Synthea's FHIR and OMOP |

@@ -69,6 +69,12 @@ An earlier pass over seeds 100 to 109 showed that the model was too strict in tw
 
 For each fault but the first, a seed that had failed was run again and passed. No new seed has run since the last two fixes. The first seeds of fault 1 tell other stories since the model gained steps.
 
+### After the last fixes
+
+On 9c101b82, new seeds from 3000, 3100 and 3200 ran once each, for twelve minutes side by side: 101 stories in the four formats. None had a wrong event, and 1 failed. In Synthea's seed 3005, a dealt delta had to resend all rows to a site that lacked an earlier load, and stopped at a corrected row where the model allows no stop. Nothing was saved. The cause is not yet known.
+
+The upgrade checks below ran again on that commit, from each release, dealt, and through all three. Every folder opened whole and kept its pinned cohorts, and later deltas and a second reload gave the expected events. The `REASON:` events of a retracted visit were gone. From 0.1.0, a visit whose event was corrected stays a stay of its own, where an uncorrected one is joined.
+
 ### Beside the model
 
 **Upgrades.** The real releases 0.1.0, 0.2.0 and 0.3.0 each loaded every format that they read, with rows whose meaning has changed since. Of 55 like patients, each had one event corrected or retracted, or all, or none. The upgrade then took the whole reload, later deltas and a second reload. So did a dealt load of 0.3.0, and a folder that had gone through all three releases. Pinned snapshots kept their cohorts throughout.

@@ -71,7 +71,7 @@ For each fault but the first, a seed that had failed was run again and passed. N
 
 ### After the last fixes
 
-On 9c101b82, new seeds from 3000, 3100 and 3200 ran once each, for twelve minutes side by side: 101 stories in the four formats. None had a wrong event, and 1 failed. In Synthea's seed 3005, a dealt delta had to resend all rows to a site that lacked an earlier load, and stopped at a corrected row where the model allows no stop. Nothing was saved. The cause is not yet known.
+On 9c101b82, new seeds from 3000, 3100 and 3200 ran once each, for twelve minutes side by side: 101 stories in the four formats. None had a wrong event, and 1 failed. In Synthea's seed 3005, a dealt delta had to resend all rows to a site that lacked an earlier load, and stopped at a corrected row where the model allows no stop. Nothing was saved. The site took an earlier delta's row for [one of this delta](bugs/half-saved-deal.md), and the seed passes since that was mended.
 
 The upgrade checks below ran again on that commit, from each release, dealt, and through all three. Every folder opened whole and kept its pinned cohorts, and later deltas and a second reload gave the expected events. The `REASON:` events of a retracted visit were gone. From 0.1.0, a visit whose event was corrected stays a stay of its own, where an uncorrected one is joined.
 

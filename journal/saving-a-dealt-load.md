@@ -21,7 +21,7 @@ The same held for an unchanged row that a new seed dealt elsewhere, which nobody
 5. Every site adopts.
 
 A load with no stops is now uploaded once to each site. 0.3.0 uploaded it two to five times.
-A second upload is left for two cases: a site that has stopped holds nothing to ask, and only a comparison can list the candidates for a row that 0.2.0 retracted.
+A second upload is left where held files cannot answer: a site has stopped, a row was retracted under 0.2.0, the sites have saved different loads, or a delta has a corrected row among the kept ones.
 
 A site drops a staged load after five minutes, and four sites are sent to at once. So the first would have lapsed before the last was ready, and the command renews each hold every minute. Each call has a step number, so that a delayed renewal cannot lift a later seal.
 
@@ -31,5 +31,5 @@ A lone site was sealed too at first. Tests that correct a row just before the ad
 
 ## What is left
 
-- Adoption is still one entry at each site. A killed command or a dead site leaves some shares saved, the command says so, and the next load heals it. If a row is corrected in that state, while its changed form is already live at another site, no later load pairs the two.
-- A correction that was put off arrives after the load, under an id that is gone. It then counts as any correction from an outdated export does: it is stored, and does not reach the new row.
+- Adoption is still one entry at each site. A killed command or a dead site leaves some shares saved, the command says so, and the next load heals it. That load also [pairs a row that was corrected meanwhile](bugs/half-saved-deal.md) with a changed form that is already live at another site.
+- A correction that was put off arrives after the load, under an id that is gone. It then counts as any correction from an outdated export does: it is stored, and does not reach the new row. Refusing it was weighed and left: for each id the highest revision counts in any order of arrival, the correction outranks the row if that returns, and a trace of every removed id would double a site whose keys are renumbered monthly.

@@ -106,7 +106,7 @@ record DataSetLoad(
             shares.forEach(SiteShare::requireSameCorrections);
           }
         };
-    var save = new JointSave(shares, out, err);
+    var save = new JointSave(shares, kept.areSitesApart(), out, err);
     try {
       List<LoadReport> loaded = save.save(order, lastCheck);
       kept.confirm();

@@ -44,6 +44,7 @@ final class JointSave {
   private static final int SECONDS_BETWEEN_RENEWALS = 60;
 
   private final List<SiteShare> shares;
+  private final boolean areSitesApart;
   private final PrintWriter out;
   private final PrintWriter err;
   private final Map<SiteShare, HeldLoad> held = new ConcurrentHashMap<>();
@@ -59,7 +60,11 @@ final class JointSave {
   private boolean mayHaveCounted;
   private String lastObstacle = "";
 
-  JointSave(List<SiteShare> shares, PrintWriter out, PrintWriter err) {
+  /**
+   * @param areSitesApart whether some have saved an earlier load that others lack
+   */
+  JointSave(List<SiteShare> shares, boolean areSitesApart, PrintWriter out, PrintWriter err) {
+    this.areSitesApart = areSitesApart;
     this.shares = shares;
     this.out = out;
     this.err = err;
@@ -102,10 +107,14 @@ final class JointSave {
     send(order);
     boolean isStopped = held.values().stream().anyMatch(HeldLoad::isStopped);
     Set<LeftRow> left = leftWhenCompared();
-    // Only a comparison finds what may be an unknown row, and a stopped site holds nothing to ask.
+    // A stopped site holds nothing to ask. Held files have no row that was stored before, and do
+    // not
+    // say which of theirs a site had under a former id, or which a delta has only from the kept
+    // ones.
     if (shares.size() > 1
         && Sets.difference(left, told).stream()
-            .anyMatch(row -> isStopped || row.isOfEarlierRelease())) {
+            .anyMatch(
+                row -> isStopped || areSitesApart || row.isOfEarlierRelease() || row.isKept())) {
       told.addAll(left);
       held.values().forEach(HeldLoad::drop);
       held.clear();
@@ -170,6 +179,7 @@ final class JointSave {
                         share,
                         load.doubtsOf(
                             left.stream()
+                                .filter(row -> !row.isKept())
                                 .filter(
                                     row -> !row.site().equals(share.site()) || late.contains(row))
                                 .toList())));
@@ -189,15 +199,16 @@ final class JointSave {
       }
     }
     doubts.values().forEach(found -> stops.add(found.stops()));
-    if (!saved.isEmpty()) {
+    if (!saved.isEmpty() || areSitesApart) {
       stops.add(
-          Sets.difference(left, agreed).stream()
-              .map(
-                  row ->
-                      ("the event %s at site %s was corrected or retracted by id after another site had saved its share,"
-                              + " which may have its row in a changed form. Correct it there too, or give --yes")
-                          .formatted(row.id(), row.site()))
-              .toList());
+          (saved.isEmpty() ? late : Sets.difference(left, agreed))
+              .stream()
+                  .map(
+                      row ->
+                          ("the event %s at site %s was corrected or retracted by id after another site had saved its share,"
+                                  + " which may have its row in a changed form. Correct it there too, or give --yes")
+                              .formatted(row.id(), row.site()))
+                  .toList());
     }
     return areHeld;
   }

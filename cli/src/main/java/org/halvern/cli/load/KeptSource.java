@@ -11,6 +11,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,15 @@ final class KeptSource implements Closeable {
   private static final String FORMAT = "format";
   private static final String DEAL = "deal";
   private static final String EMPTY_AT = "empty at ";
+  private static final String CHANGE_AT = "followed change at ";
+  private static final String GENERATION_AT = "followed generation at ";
 
   private final Path path;
   private final PrintWriter err;
   private final SourceFolder folder;
   private final Map<SiteSource, State> sites = new LinkedHashMap<>();
   private final Map<String, String> notes = new LinkedHashMap<>();
+  private Map<String, String> lastNotes = Map.of();
   private @Nullable RowStore store;
   private boolean mayCount;
 
@@ -111,6 +115,7 @@ final class KeptSource implements Closeable {
     long newest = folder.newest(sites.values().stream().map(State::change).toList());
     RowStore kept = folder.open(newest);
     store = kept;
+    lastNotes = Map.copyOf(kept.notes());
     List<SiteSource> strangers = new ArrayList<>(sites.keySet());
     strangers.removeIf(site -> isKnown(site, kept));
     String keptFormat = kept.notes().getOrDefault(FORMAT, format);
@@ -128,6 +133,8 @@ final class KeptSource implements Closeable {
     notes.put(DEAL, deal);
     sites.forEach(
         (site, state) -> {
+          notes.put(CHANGE_AT + site.site(), Long.toString(state.change()));
+          notes.put(GENERATION_AT + site.site(), Long.toString(state.generation()));
           if (!state.holdsRows()) {
             notes.put(EMPTY_AT + site.site(), Long.toString(state.generation()));
           }
@@ -180,9 +187,31 @@ final class KeptSource implements Closeable {
   /** What the site is told. */
   KeptRows at(SiteSource site) {
     long follows = requireNonNull(sites.get(site)).change();
-    return store().sendsAll()
-        ? KeptRows.ofAll(follows, store().change())
-        : KeptRows.ofPatients(follows, store().change());
+    KeptRows rows =
+        store().sendsAll()
+            ? KeptRows.ofAll(follows, store().change())
+            : KeptRows.ofPatients(follows, store().change());
+    Map<String, Long> apart = new HashMap<>();
+    sites.forEach(
+        (other, state) -> {
+          if (state.holdsRows() && state.change() != follows) {
+            apart.put(other.site(), generationWith(site, state.change()));
+          }
+        });
+    return rows.apartFrom(apart);
+  }
+
+  /** Whether some sites have saved a load that others lack. */
+  boolean areSitesApart() {
+    return sites.values().stream().filter(State::holdsRows).map(State::change).distinct().count()
+        > 1;
+  }
+
+  /** When the site had that change, or 0 if that is not known. */
+  private long generationWith(SiteSource site, long change) {
+    return Long.toString(change).equals(lastNotes.get(CHANGE_AT + site.site()))
+        ? Long.parseLong(lastNotes.getOrDefault(GENERATION_AT + site.site(), "0"))
+        : 0;
   }
 
   /** Must have returned before any site is asked to adopt the load. */

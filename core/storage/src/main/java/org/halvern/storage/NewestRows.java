@@ -71,6 +71,11 @@ public final class NewestRows implements AutoCloseable {
         .anyMatch(layer -> layer.getKey().hasCorrections(layer.getValue()));
   }
 
+  /** False only if the row was there at that stamp. */
+  public boolean mayBeBornAfter(long stamp, Row row) {
+    return stamp < pin.state.horizon() || row.source.born(row.number) > stamp;
+  }
+
   /** The sources that rows name, until compaction has dropped the last of each. */
   public SortedSet<String> sources() {
     SortedSet<String> names = new TreeSet<>();

@@ -1,5 +1,7 @@
 package org.halvern.formats.source;
 
+import java.util.Map;
+
 /**
  * How a load stands to the rows that the command keeps of its source. Such a load is derived from
  * all rows of its patients, so it takes the place of what a site has of them.
@@ -7,10 +9,12 @@ package org.halvern.formats.source;
  * @param follows the {@link #change} that the command found at the site, or 0. The load counts only
  *     while the site still has that one, or has this load's
  * @param change names the kept rows as they are after this load
+ * @param apartSince for each site of a dealt source that has another change than this one, a
+ *     generation of this site. Rows that came after it may be that site's, in another form
  */
-public record KeptRows(Scope scope, long follows, long change) {
+public record KeptRows(Scope scope, long follows, long change, Map<String, Long> apartSince) {
   /** For event files. */
-  public static final KeptRows NONE = new KeptRows(Scope.NONE, 0, 0);
+  public static final KeptRows NONE = new KeptRows(Scope.NONE, 0, 0, Map.of());
 
   /** Whose events the load replaces, in the tables of its order. */
   public enum Scope {
@@ -20,11 +24,19 @@ public record KeptRows(Scope scope, long follows, long change) {
     PATIENTS
   }
 
+  public KeptRows {
+    apartSince = Map.copyOf(apartSince);
+  }
+
   public static KeptRows ofAll(long follows, long change) {
-    return new KeptRows(Scope.ALL, follows, change);
+    return new KeptRows(Scope.ALL, follows, change, Map.of());
   }
 
   public static KeptRows ofPatients(long follows, long change) {
-    return new KeptRows(Scope.PATIENTS, follows, change);
+    return new KeptRows(Scope.PATIENTS, follows, change, Map.of());
+  }
+
+  public KeptRows apartFrom(Map<String, Long> sites) {
+    return new KeptRows(scope, follows, change, sites);
   }
 }

@@ -14,10 +14,17 @@ import org.halvern.model.Event;
  *     the digest of a patient, and a longer one is a closer likeness
  * @param isUnknown whether release 0.2 retracted it and kept nothing of it, so that it may be any
  *     new event
+ * @param isKept whether a delta has it among the kept rows, so that only one of the delta's own may
+ *     be it
  */
-public record LeftRow(String site, String id, List<String> keys, boolean isUnknown) {
+public record LeftRow(
+    String site, String id, List<String> keys, boolean isUnknown, boolean isKept) {
   public LeftRow {
     keys = List.copyOf(keys);
+  }
+
+  public LeftRow(String site, String id, List<String> keys, boolean isUnknown) {
+    this(site, id, keys, isUnknown, false);
   }
 
   /** Reads JSON that it does not trust. */
@@ -30,7 +37,8 @@ public record LeftRow(String site, String id, List<String> keys, boolean isUnkno
                     row.path("site").asText(),
                     row.path("id").asText(),
                     row.path("keys").valueStream().map(JsonNode::asText).toList(),
-                    row.path("isUnknown").asBoolean()))
+                    row.path("isUnknown").asBoolean(),
+                    row.path("isKept").asBoolean()))
         .toList();
   }
 

@@ -140,6 +140,13 @@ final class BatchComparison {
   }
 
   void compare(Event event) {
+    compare(event, /* isOnlyKept= */ false);
+  }
+
+  /**
+   * @param isOnlyKept whether a delta has its row only from the kept ones
+   */
+  void compare(Event event, boolean isOnlyKept) {
     Optional<Row> stored = findOwnId(event.id());
     stored
         .filter(row -> !request.isDataSet() && request.removesRows())
@@ -155,17 +162,18 @@ final class BatchComparison {
     }
     if (found.isEmpty()) {
       add(request.holdsRows() ? asCorrection(event) : event);
-      shared.changedRows.noteNew(event);
+      shared.changedRows.noteNew(event, isOnlyKept);
     } else if (!isOwn(found.get())) {
       compareByRevision(event, found.get().event());
     } else if (found.get().event().equals(event)) {
       keep(found.get());
+      shared.changedRows.noteStored(found.get());
     } else if (request.replaces()) {
 
       shared.overtaken.add(found.get());
       add(event);
       if (!found.get().event().code().equals(event.code())) {
-        shared.changedRows.noteNew(event);
+        shared.changedRows.noteNew(event, isOnlyKept);
       }
     } else {
       compareByRevision(event, found.get().event());

@@ -1,6 +1,7 @@
 package org.halvern.site.source;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,7 @@ import org.halvern.storage.NewestRows;
  */
 final class ChangedRows {
   private final LoadRequest request;
+  private final NewestRows stored;
 
   /** The corrected rows that the last extract had. */
   private final Map<LeftRow, Original> corrected = new LinkedHashMap<>();
@@ -46,6 +48,11 @@ final class ChangedRows {
 
   private final Suspects ofNewEvents;
   private final Suspects ofNewRows;
+  private final Suspects ofDelta;
+
+  /** By the sites that have saved other loads than this one, the rows that have left them. */
+  private final Map<String, Suspects> ofSitesApart = new HashMap<>();
+
   private final boolean hasUnknown;
 
   /** The places in the load of the events that the site has under no id. */
@@ -58,6 +65,7 @@ final class ChangedRows {
 
   ChangedRows(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
     this.request = request;
+    this.stored = stored;
     try (NewestRows.Finder finder = stored.new Finder()) {
       if (request.isDataSet() && request.replacesLegacy()) {
         stored.scanCorrections(
@@ -76,10 +84,15 @@ final class ChangedRows {
       }
     }
     List<LeftRow> elsewhere = request.order().leftElsewhere();
-    ofNewEvents =
-        new Suspects(
-            request.site(),
-            Stream.concat(corrected.keySet().stream(), elsewhere.stream()).toList());
+    List<LeftRow> known = Stream.concat(corrected.keySet().stream(), elsewhere.stream()).toList();
+    ofNewEvents = new Suspects(request.site(), known);
+    ofDelta = new Suspects(request.site(), known);
+    for (String site : request.order().kept().apartSince().keySet()) {
+      ofSitesApart.put(
+          site,
+          new Suspects(
+              request.site(), elsewhere.stream().filter(row -> row.site().equals(site)).toList()));
+    }
     ofNewRows =
         new Suspects(
             request.site(),
@@ -160,10 +173,30 @@ final class ChangedRows {
   }
 
   /** Any thread may call it. */
-  void noteNew(Event event) {
+  void noteNew(Event event, boolean isOnlyKept) {
     if (!event.deleted()) {
       ofNewEvents.noteNew(event);
+      ofSitesApart.values().forEach(suspects -> suspects.noteNew(event));
+      if (!isOnlyKept) {
+        ofDelta.noteNew(event);
+      }
     }
+  }
+
+  /**
+   * The site has this row of the load, which may still be new to another. Any thread may call it.
+   */
+  void noteStored(NewestRows.Row row) {
+    request
+        .order()
+        .kept()
+        .apartSince()
+        .forEach(
+            (site, generation) -> {
+              if (!row.event().deleted() && stored.mayBeBornAfter(generation, row)) {
+                Objects.requireNonNull(ofSitesApart.get(site)).noteNew(row.event());
+              }
+            });
   }
 
   /** Any thread may call it. */
@@ -187,7 +220,8 @@ final class ChangedRows {
                     request.site(),
                     row.getKey().id(),
                     Objects.requireNonNull(keysOfDate.get(row.getKey().id())),
-                    false))
+                    /* isUnknown= */ false,
+                    /* isKept= */ true))
         .toList();
   }
 
@@ -212,12 +246,9 @@ final class ChangedRows {
         Streams.concat(corrected.keySet().stream(), besideDelta.stream(), old.stream()).toList();
     List<LeftRow> all =
         Streams.stream(Iterables.concat(own, request.order().leftElsewhere())).distinct().toList();
-    ofNewEvents
-        .stopsFor(all.stream().filter(row -> !row.isOfEarlierRelease()).toList())
-        .forEach(request::stop);
-    ofNewRows
-        .stopsFor(all.stream().filter(LeftRow::isOfEarlierRelease).toList())
-        .forEach(request::stop);
+    Multimaps.index(all, this::suspectsFor)
+        .asMap()
+        .forEach((suspects, rows) -> suspects.stopsFor(rows).forEach(request::stop));
     List<LeftRow> unknown =
         all.stream().filter(row -> row.isUnknown() && !ofNewRows.hasAnyFor(row)).toList();
     suspectsNewRows = !unknown.isEmpty() && !newRows.isEmpty();
@@ -225,6 +256,13 @@ final class ChangedRows {
       request.stop(Suspects.stopForUnknown(unknown));
     }
     return own;
+  }
+
+  private Suspects suspectsFor(LeftRow row) {
+    if (row.isOfEarlierRelease()) {
+      return ofNewRows;
+    }
+    return row.isKept() ? ofDelta : ofSitesApart.getOrDefault(row.site(), ofNewEvents);
   }
 
   /** The places in the load of the events that may be any row which release 0.2 retracted. */

@@ -239,7 +239,7 @@ final class DataSetEvents {
             sent, isOfResource ? corrections.freeSlot(batch.finder, ids.stored()) : ids.stored());
     if (correction == null) {
       findings.doubledTransfers.noteLive(event, shared);
-      batch.compare(withCorrectedEnd(event, ids));
+      batch.compare(withCorrectedEnd(event, ids), RowIds.isOnlyKept(sent.id()));
       return;
     } else if (RowIds.isOnlyKept(sent.id())) {
       shared.changedRows().noteOnlyKept(correction.id());

@@ -24,6 +24,30 @@ final class RandomData {
   private static final List<String> PREFIXES = List.of("", "A", "A:", "A:1", "B:", "é", "😀", "Z");
   private static final List<String> TAG_KEYS = List.of("k", "ké", "table", "table#2", "source_id");
   private static final List<String> TAG_VALUES = List.of("1", "a=b", "😀");
+
+  /** Texts that a split into a stem and a number could confuse. */
+  static final List<String> NUMBERED_VALUES =
+      List.of(
+          "",
+          "0",
+          "00",
+          "01",
+          "001",
+          "10",
+          "-1",
+          "1.0",
+          "1.01",
+          "OMOP:",
+          "OMOP:0",
+          "OMOP:1",
+          "OMOP:01",
+          "OMOP:-1",
+          "OMOP:999999999999999999",
+          "OMOP:1000000000000000000",
+          "OMOP:99999999999999999999",
+          "\u00001",
+          "١");
+
   private static final double[] ODD_VALUES = {
     0, -0.0, 1e-300, -1e300, Math.PI, 0.1 + 0.2, 0.3, Double.MAX_VALUE, Double.MIN_VALUE, 1L << 53
   };
@@ -59,6 +83,17 @@ final class RandomData {
     timeStep = 1;
     contentSeed = 0;
     detailOdds = pick(List.of(0, 3, 200));
+  }
+
+  /** With many details. */
+  RandomData(long seed, int patients, int ids) {
+    random = new SplittableRandom(seed);
+    this.patients = patients;
+    this.ids = ids;
+    codes = 200;
+    timeStep = 1;
+    contentSeed = 0;
+    detailOdds = 2;
   }
 
   static RandomData withDetails(long seed) {
@@ -115,6 +150,14 @@ final class RandomData {
       if (has(from)) {
         tags.put(key, TAG_VALUES.get(from.nextInt(TAG_VALUES.size())));
       }
+    }
+    if (has(from)) {
+      tags.put(
+          TAG_KEYS.get(from.nextInt(TAG_KEYS.size())),
+          NUMBERED_VALUES.get(from.nextInt(NUMBERED_VALUES.size())));
+    }
+    if (has(from) && contentSeed % 2 == 0) {
+      tags.put(contentSeed % 4 == 0 ? "k" : "source_id", event.id().substring(1));
     }
     Bound.Kind kind =
         event.hasValue() && has(from)
@@ -183,14 +226,20 @@ final class RandomData {
 
   private Measure measure() {
     Comparison comparison = pick(List.of(Comparison.values()));
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
+      case 2 ->
+          new Measure.TagOrElse(
+              pick(TAG_KEYS),
+              pick(TAG_KEYS),
+              Set.of(pick(TAG_VALUES), pick(NUMBERED_VALUES)),
+              random.nextBoolean());
       case 0 -> new Measure.TagNumber(pick(TAG_KEYS), comparison, random.nextInt(3));
       case 1 -> new Measure.TagNotIn(pick(TAG_KEYS), Set.of(pick(TAG_VALUES)));
       default ->
           new Measure.Value(
               comparison,
               value(random),
-              pick(List.of("", "k")),
+              pick(List.of("", "k", "table")),
               pick(List.of(new Selector.Unit.Any(), new Selector.Unit.Exactly(pick(UNITS)))),
               random.nextBoolean());
     };
@@ -208,7 +257,7 @@ final class RandomData {
           new Selector.Dated(selector(depth - 1), time(random), time(random), random.nextBoolean());
       case 5 ->
           new Selector.Tagged(
-              selector(depth - 1), pick(TAG_KEYS), Set.of(pick(TAG_VALUES), "other"));
+              selector(depth - 1), pick(TAG_KEYS), Set.of(pick(TAG_VALUES), pick(NUMBERED_VALUES)));
       case 6 -> new Selector.Having(selector(depth - 1), pick(List.of(Trait.values())));
       case 7 -> new Selector.Measured(selector(depth - 1), measure());
       default ->

@@ -51,17 +51,22 @@ final class StoreModelTest {
   private int folders;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 40));
+    return LongStream.range(0, Long.getLong("seeds", 44));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void behavesLikeTheModel(long seed) throws IOException {
-    data = new RandomData(seed);
+    boolean startsWithOldSegments = seed % 10 == 9;
+    data = startsWithOldSegments ? OldSegmentsTest.dataLikeTheLoad(seed) : new RandomData(seed);
     options =
         new StoreOptions(
             data.pick(List.of(1, 20, 300)), data.pick(List.of(100, 400, 5000)), 1 << 20, false);
     store = EventStore.create(folder.resolve("work"), options);
+    if (startsWithOldSegments) {
+      Fixtures.load(store, ++stamp, OldSegmentsTest.LOAD);
+      model.apply(stamp, Fixtures.live(store, stamp), false);
+    }
     for (int step = 0; step < 120; step++) {
       step();
       publishVersion();

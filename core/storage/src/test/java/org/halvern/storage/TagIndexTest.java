@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.junit.jupiter.api.Test;
@@ -55,7 +56,7 @@ class TagIndexTest {
               new Measure.TagNotIn("table", Set.of("t0", "t1")))) {
         ViewCheck.checkSelector(view, events, new Selector.Measured(ANY, measure), data);
       }
-      for (int i = 0; i < 24; i++) {
+      for (int i = 0; i < 36; i++) {
         Selector selector = selector(data, i % 3);
         assertThat(view.hasEvents(selector))
             .isEqualTo(events.stream().anyMatch(event -> ModelStore.accepts(selector, event)));
@@ -123,6 +124,8 @@ class TagIndexTest {
       tags.putAll(Map.of("has_ids", "yes", "standard_id", "OMOP:" + concept));
       tags.put("source_id", "OMOP:" + (concept + random.nextInt(2)));
       tags.put("care_site", String.valueOf(random.nextInt(40)));
+      tags.put("order", "n0" + i);
+      tags.put("range_high", String.valueOf(concept % 7));
       switch (oddOneIn == 0 ? -1 : random.nextInt(oddOneIn)) {
         case 0 -> tags.keySet().removeAll(Set.of("has_ids", "standard_id", "source_id"));
         case 1 -> tags.put("standard_id", "OMOP:" + random.nextInt(CONCEPTS));
@@ -131,10 +134,21 @@ class TagIndexTest {
         case 4 -> tags.put("has_ids", "no");
         case 5 -> tags.put(concept % 2 == 0 ? "written_date" : "written_end", "none");
         case 6 -> tags.put("days_supply", String.valueOf(random.nextInt(-1, 2)));
+        case 7 -> tags.put("standard_id", "OMOP:0" + concept);
+        case 8 -> tags.put("order#2", "n0" + random.nextInt(CONCEPTS));
+        case 9 -> tags.put("written_value", "none");
         default -> {}
       }
       rows.add(
-          Fixtures.event("e" + i, 1, random.nextInt(PATIENTS), "C:" + concept, i)
+          new Event(
+                  "e" + i,
+                  1,
+                  false,
+                  RandomData.name(random.nextInt(PATIENTS)),
+                  "C:" + concept,
+                  i,
+                  random.nextInt(40),
+                  "")
               .with(Details.NONE.withTags(ImmutableSortedMap.copyOf(tags))));
     }
     return rows;
@@ -160,6 +174,10 @@ class TagIndexTest {
     return concepts.stream().map(concept -> "OMOP:" + concept).collect(Collectors.toSet());
   }
 
+  private static Set<String> orders(Set<Integer> numbers) {
+    return numbers.stream().map(n -> (n % 2 == 0 ? "n0" : "n") + n).collect(Collectors.toSet());
+  }
+
   private static Selector selector(RandomData data, int depth) {
     Set<Integer> concepts =
         data.random
@@ -171,7 +189,7 @@ class TagIndexTest {
       return data.random.nextInt(4) == 0 ? ANY : conceptSet(concepts, "t" + data.random.nextInt(3));
     }
     Selector of = selector(data, depth - 1);
-    return switch (data.random.nextInt(8)) {
+    return switch (data.random.nextInt(12)) {
       case 0 ->
           new Selector.AnyOf(Stream.generate(() -> selector(data, depth - 1)).limit(3).toList());
       case 1 -> new Selector.Except(of, selector(data, depth - 1));
@@ -183,6 +201,19 @@ class TagIndexTest {
           new Selector.Measured(
               of,
               new Measure.TagOrElse(key, "source_id", ids(concepts), data.random.nextBoolean()));
+      case 7 -> new Selector.Tagged(of, "order", orders(concepts));
+      case 8 ->
+          new Selector.Measured(
+              of, new Measure.TagOrElse(key, "order", orders(concepts), data.random.nextBoolean()));
+      case 9, 10 ->
+          new Selector.Measured(
+              of,
+              new Measure.Value(
+                  Comparison.GREATER,
+                  2,
+                  data.pick(List.of("", "range_high", "care_site")),
+                  new Selector.Unit.Any(),
+                  data.random.nextBoolean()));
       default -> new Selector.Tagged(of, "care_site", Set.of("1", "2", "3"));
     };
   }

@@ -265,7 +265,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
+          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</argLine>
           <!-- A hang fails its test, or else its module, and never stalls the build. -->
           <properties>
             <configurationParameters>junit.jupiter.execution.timeout.default = 5 m</configurationParameters>

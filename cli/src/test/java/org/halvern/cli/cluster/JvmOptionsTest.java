@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.node.config.HostConfig;
@@ -47,6 +48,18 @@ class JvmOptionsTest {
     NodeConfig node = replica(944, 4);
     assertThat(new JvmOptions(16_384, 4, List.of(node)).of(node))
         .contains("-Xms944m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC");
+  }
+
+  @Test
+  void aNodesCompilerKeepsLiveObjects() throws Exception {
+    NodeConfig node = replica(300, 2);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(new JvmOptions(16_384, 4, List.of(node)).of(node));
+    command.addAll(List.of("-Xbatch", "-cp", "target/test-classes", LostObject.class.getName()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    assertThat(process.waitFor()).as(output).isZero();
   }
 
   private static NodeConfig replica(int heapMiB, int cores) {

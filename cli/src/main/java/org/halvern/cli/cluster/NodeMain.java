@@ -2,6 +2,7 @@ package org.halvern.cli.cluster;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,9 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.Problem;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
+import org.halvern.node.config.NodeConfig;
 import org.halvern.node.work.NodeThreads;
+import org.halvern.replication.Replicas;
 import org.halvern.site.SiteNode;
 
 /** The process of one node. It runs until it is told to end, and then stops in good order. */
@@ -34,6 +37,7 @@ public final class NodeMain {
    */
   public static void main(String[] args) {
     var directory = new ClusterDirectory(Path.of(args[0]));
+    boolean hasRunBefore = Files.exists(PidFile.of(directory, args[1]).path());
     // Every way out is an exit inside the block, so the claim lasts as long as the process.
     try (FileChannel claim = PidFile.of(directory, args[1]).claim().orElse(null)) {
       if (claim == null) {
@@ -43,7 +47,9 @@ public final class NodeMain {
       NodeThreads.exitOnFatalFailures();
       StartRefusal.of(directory, args[1]).clear();
       WarmUp warmUp = new WarmUp();
-      Node node = start(directory, args[1], warmUp::isOver);
+      // No query has waited for a new node, and a new site is in snapshots from its first report.
+      boolean isNew = !hasRunBefore && !hasHistory(directory, args[1]);
+      Node node = start(directory, args[1], () -> isNew || warmUp.isOver());
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
       warmUp.start(node);
       if (args.length > 2) {
@@ -62,6 +68,11 @@ public final class NodeMain {
           args[1] + " could not start: " + problem.map(Problem::text).orElse(failure.getMessage()));
       System.exit(1);
     }
+  }
+
+  private static boolean hasHistory(ClusterDirectory directory, String name) throws IOException {
+    Optional<NodeConfig> node = directory.readConfig().node(name);
+    return node.isPresent() && Replicas.hasHistory(directory.dataDir(node.get()));
   }
 
   /** Starts a node inside this process. */

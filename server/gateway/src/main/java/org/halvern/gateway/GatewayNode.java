@@ -30,17 +30,20 @@ import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
+import org.halvern.node.work.LongJobs;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Scheduler;
 import org.halvern.workbench.Workbench;
 
 /** One running gateway. */
-public final class GatewayNode implements AutoCloseable {
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
+public final class GatewayNode {
+
+  /** Each has a thread for as long as its client takes to read it. */
+  private static final int MOST_LARGE_REPLIES = 1024;
 
   private final NodeContext node;
   private final MemoryBudget memory;
-  private final Scheduler scheduler = new Scheduler(CORES);
+  private final Scheduler scheduler;
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
   public static AutoCloseable start(NodeContext node) throws IOException {
@@ -66,7 +69,6 @@ public final class GatewayNode implements AutoCloseable {
     return () -> {
       census.close();
       clock.close();
-      gateway.close();
       ledger.close();
     };
   }
@@ -81,13 +83,14 @@ public final class GatewayNode implements AutoCloseable {
       BlurKeys blurKeys,
       FlowSettings settings) {
     this.node = node;
+    scheduler = node.scheduler();
     MeterRegistry metrics = node.metrics();
     FlowControl flow =
         new FlowControl(
             clock,
             new SplittableRandom(),
             settings,
-            new RpcPinger(node.rpcClient()),
+            RpcPinger.serve(node),
             node.self().name(),
             node.cluster().nodes(),
             metrics);
@@ -111,7 +114,9 @@ public final class GatewayNode implements AutoCloseable {
             flow,
             new PartSender(node, merger, memory));
     Waiting waiting = new Waiting(coordinator, health::downAmong);
-    new QueryRoute(coordinator, totals, blurKeys, waiting, memory, metrics).addTo(node.http());
+    LongJobs replies = new LongJobs(scheduler.background(), "large answer", MOST_LARGE_REPLIES);
+    new QueryRoute(coordinator, totals, blurKeys, waiting, memory, replies, metrics)
+        .addTo(node.http());
     node.http()
         .get(
             "/v1/sites",
@@ -143,10 +148,5 @@ public final class GatewayNode implements AutoCloseable {
             : CompletableFuture.failedFuture(
                 new Refusal(
                     ErrorCode.UNAVAILABLE, "this gateway has just started; try again shortly"));
-  }
-
-  @Override
-  public void close() {
-    scheduler.close();
   }
 }

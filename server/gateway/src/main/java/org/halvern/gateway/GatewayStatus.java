@@ -67,6 +67,13 @@ final class GatewayStatus {
   private List<Problem> problems() {
     List<Problem> problems = new ArrayList<>(probe.problem().stream().toList());
     downSites().forEach(site -> problems.add(whyMissing(site)));
+    for (String site : health.reachedThroughOthers()) {
+      problems.add(
+          new Problem(
+              Problem.Cause.UNREACHABLE,
+              "no replica of site %s answers this gateway, so other gateways do its work; check the network"
+                  .formatted(site)));
+    }
     return problems;
   }
 

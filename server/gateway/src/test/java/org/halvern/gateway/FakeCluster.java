@@ -167,8 +167,10 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
               node -> {
                 CodeCensus census = new CodeCensus(node, this, _ -> {});
                 censuses.add(census);
-                return new GatewayNode(
-                    node, clock, this, directories, this, census, new FreeKeys(), settings);
+                var _ =
+                    new GatewayNode(
+                        node, clock, this, directories, this, census, new FreeKeys(), settings);
+                return () -> {};
               }));
     }
   }

@@ -160,7 +160,9 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     CompletableFuture<Copy> check = Objects.requireNonNull(nextCheck.get());
     demand.release();
     return Deadline.after(patience)
-        .await(check, "this node cannot check the token, since the ledger does not answer");
+        .await(
+            ledger.contact().unlessLost(check.copy()),
+            "this node cannot check the token, since the ledger does not answer");
   }
 
   private void keepChecking() {

@@ -20,6 +20,11 @@ interface Ledger {
   /** Blocks until there is a result, which may be a refusal. It may be applied more than once. */
   Result send(Command command, Duration timeout);
 
+  /** A ledger in this process is never lost. */
+  default LedgerContact contact() {
+    return new LedgerContact(System::nanoTime);
+  }
+
   /** The result of a command that succeeded; a refusal is thrown. */
   default Result call(Command.Builder command, Duration timeout) {
     return Messages.accepted(send(command.build(), timeout));

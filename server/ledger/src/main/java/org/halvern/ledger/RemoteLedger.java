@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ final class RemoteLedger implements Ledger {
   private final Supplier<List<NodeConfig>> nodes;
   private final Link link;
   private final Witnessing witnessing;
+  private final LedgerContact contact = new LedgerContact(System::nanoTime);
 
   /** The node that last answered. If it only relayed, {@link #relayingFor} names the leader. */
   private volatile String lastAnswered = "";
@@ -59,8 +62,14 @@ final class RemoteLedger implements Ledger {
   }
 
   @Override
+  public LedgerContact contact() {
+    return contact;
+  }
+
+  @Override
   public Result send(Command command, Duration timeout) {
     Search search = new Search(command, timeout);
+    contact.callBegan();
     try {
       return search.run();
     } catch (InterruptedException e) {
@@ -68,6 +77,7 @@ final class RemoteLedger implements Ledger {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this node is stopping");
     } finally {
       search.pending.values().forEach(attempt -> attempt.cancel(false));
+      contact.callEnded(search.answered);
     }
   }
 
@@ -80,6 +90,11 @@ final class RemoteLedger implements Ledger {
     private final Map<String, CompletableFuture<Reply>> pending = new HashMap<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private final Map<String, String> failures = new TreeMap<>();
+
+    /** Those that have declined since most of them last had. */
+    private final Set<String> declined = new HashSet<>();
+
+    private boolean answered;
 
     Search(Command command, Duration timeout) {
       this.command = command;
@@ -143,20 +158,33 @@ final class RemoteLedger implements Ledger {
       if (reply != null && reply.hasResult()) {
         relayingFor = reply.getLeader().equals(node) ? "" : reply.getLeader();
         lastAnswered = node;
+        answered = true;
+        contact.heard();
         witnessing.note(command, reply);
         return reply.getResult();
       }
       if (failure == null) {
         failures.put(node, node + " does not lead");
+        noteDeclined(node);
       } else if (Failures.unwrap(failure) instanceof Refusal refusal) {
         if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+          answered = true;
           throw refusal;
         }
         failures.put(node, node + ": " + refusal.getMessage());
+        noteDeclined(node);
       } else {
         failures.put(node, node + " cannot be reached");
       }
       return null;
+    }
+
+    private void noteDeclined(String node) {
+      declined.add(node);
+      if (2 * declined.size() > nodes.get().size()) {
+        declined.clear();
+        contact.heard();
+      }
     }
 
     private long elapsedNanos() {

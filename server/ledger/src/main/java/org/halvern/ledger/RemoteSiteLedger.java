@@ -59,6 +59,11 @@ final class RemoteSiteLedger implements SiteLedger {
   }
 
   @Override
+  public LedgerContact contact() {
+    return ledger.contact();
+  }
+
+  @Override
   public CompletableFuture<Standing> findPart(long stamp) {
     return Ledger.inBackground(() -> learn(command().setFindPart(stamp)));
   }

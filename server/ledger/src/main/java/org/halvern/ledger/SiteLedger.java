@@ -32,6 +32,8 @@ public interface SiteLedger {
 
   CompletableFuture<Standing> standing();
 
+  LedgerContact contact();
+
   /** The site's newest version, at the furthest position that it has reported. */
   default CompletableFuture<SiteVersion> floor() {
     return standing().thenApply(SiteLedger::floorOf);

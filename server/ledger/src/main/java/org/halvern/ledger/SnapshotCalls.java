@@ -62,7 +62,7 @@ final class SnapshotCalls implements Snapshots {
             caller.completeExceptionally(e);
           }
         });
-    return caller;
+    return ledger.contact().unlessLost(caller);
   }
 
   private CompletableFuture<Found> take(Optional<String> id, AuditEntry entry, Duration timeout) {
@@ -81,14 +81,20 @@ final class SnapshotCalls implements Snapshots {
         Thread.startVirtualThread(this::sendBarriers);
       }
     }
-    return snapshot;
+    return ledger.contact().unlessLost(snapshot);
   }
 
   private CompletableFuture<Found> find(String id, List<AuditEntry> audit, Duration timeout) {
     // No id is this long, so the shortened one is as unknown as the whole.
     String bounded = id.substring(0, Math.min(id.length(), MAX_ID_LENGTH));
-    return Ledger.inBackground(
-        () -> ask(Command.newBuilder().setFindSnapshot(bounded).addAllAudit(audit), timeout));
+    return ledger
+        .contact()
+        .unlessLost(
+            Ledger.inBackground(
+                () ->
+                    ask(
+                        Command.newBuilder().setFindSnapshot(bounded).addAllAudit(audit),
+                        timeout)));
   }
 
   private Found ask(Command.Builder command, Duration timeout) {

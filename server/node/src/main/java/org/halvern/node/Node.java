@@ -24,6 +24,7 @@ import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.rpc.Transport;
 import org.halvern.node.work.NodeThreads;
+import org.halvern.node.work.Scheduler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ public final class Node implements NodeContext, AutoCloseable {
   private final RpcClient rpcClient;
   private final TokenFiles tokenFiles;
   private final HttpServer http;
+  private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final ScheduledThreadPoolExecutor timer =
@@ -167,6 +169,11 @@ public final class Node implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  @Override
   public ScheduledExecutorService timer() {
     return timer;
   }
@@ -198,6 +205,7 @@ public final class Node implements NodeContext, AutoCloseable {
       LOG.error("{} did not stop cleanly", self.name(), e);
     }
     role = null;
+    scheduler.close();
     rpcClient.close();
     timer.shutdownNow();
     transport.close();

@@ -12,6 +12,7 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.RpcServer;
+import org.halvern.node.work.Scheduler;
 
 /** Everything that a role gets from the process it runs in. */
 public interface NodeContext {
@@ -39,6 +40,9 @@ public interface NodeContext {
   HttpServer http();
 
   MeterRegistry metrics();
+
+  /** The one owner of this node's cores. */
+  Scheduler scheduler();
 
   /** One shared thread for timers. Tasks on it must not block. */
   ScheduledExecutorService timer();

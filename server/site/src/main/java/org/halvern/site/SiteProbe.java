@@ -1,5 +1,6 @@
 package org.halvern.site;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +17,8 @@ import org.halvern.node.ProblemRefusal;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
-import org.halvern.node.rpc.RpcException;
 import org.halvern.node.rpc.RpcMethod;
+import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
@@ -28,6 +29,7 @@ import org.halvern.storage.StoreView;
  * and opens the site's newest version. It logs nothing, which would give the site a new version.
  */
 final class SiteProbe {
+  private static final Duration LEADER_PAUSE = Duration.ofMillis(100);
   private static final byte[] NOTHING = {};
   private static final RpcMethod<byte[], byte[]> PING =
       RpcMethod.unary("site.v2/Ping", Codec.BYTES, Codec.BYTES, Role.SITE);
@@ -74,19 +76,38 @@ final class SiteProbe {
     }
   }
 
+  /** As a write does, it leaves a silent leader as soon as that is replaced. */
   private void reachLeader(Deadline deadline) {
-    NodeConfig leader =
+    String leader =
         replica
             .status()
             .leaderNode()
-            .flatMap(node.cluster()::node)
             .orElseThrow(() -> unreachable("knows of no leader of its site"));
-    if (!leader.name().equals(node.self().name())) {
-      try {
-        deadline.await(node.rpcClient().callDirect(leader, PING, NOTHING, deadline.left()), "");
-      } catch (RpcException | Refusal _) {
-        throw unreachable("cannot call its leader " + leader.name());
-      }
+    try {
+      var _ = replica.callLeader(new Ping(), deadline.left());
+    } catch (Refusal _) {
+      throw unreachable("cannot call its leader " + leader);
+    }
+  }
+
+  private final class Ping implements LeaderCall<byte[]> {
+    @Override
+    public CompletableFuture<byte[]> send(String name, Duration timeout) {
+      NodeConfig leader =
+          node.cluster().node(name).orElseThrow(() -> unreachable("has no address"));
+      return name.equals(node.self().name())
+          ? CompletableFuture.completedFuture(NOTHING)
+          : node.rpcClient().callDirect(leader, PING, NOTHING, timeout);
+    }
+
+    @Override
+    public String obstacleIn(byte[] reply) {
+      return "";
+    }
+
+    @Override
+    public Duration pause() {
+      return LEADER_PAUSE;
     }
   }
 

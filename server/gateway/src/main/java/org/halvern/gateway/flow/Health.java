@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Watches every replica and gateway, through their replies and by pings.
  *
  * <p>A node is <em>down</em> if connections to it fail, if it says that it serves no reads, or if
- * it has answered nothing for five seconds. A site is down if all of its replicas are, or if the
- * configuration does not name it. A site that answers late is only slow. The public methods are for
- * any thread.
+ * it has answered nothing for five seconds. A site is down if all of its replicas are and no
+ * {@linkplain Detours other gateway} reaches it, or if the configuration does not name it. A site
+ * that answers late is only slow. The public methods are for any thread.
  */
 public final class Health {
   /** A replica's standing is good, avoided, silent or down. */
@@ -45,6 +45,8 @@ public final class Health {
 
   /** Told when a node goes down or comes back. */
   final Set<Runnable> watchers = new LinkedHashSet<>();
+
+  final Detours detours;
 
   private final Loop loop;
   private final RandomGenerator random;
@@ -59,6 +61,7 @@ public final class Health {
     this.random = random;
     this.pinger = pinger;
     this.self = self;
+    detours = new Detours(loop, pinger, () -> watchers.forEach(loop::run));
   }
 
   /** Keeps what is known of the nodes that have not changed. */
@@ -81,15 +84,26 @@ public final class Health {
               replicas.computeIfAbsent(node.requireSite(), _ -> new ArrayList<>()).add(peer);
             }
           }
+          detours.keepOnly(replicas.keySet());
         });
   }
 
   public Set<String> downAmong(Collection<String> sites) {
     return loop.read(
+        () -> sites.stream().filter(this::isDown).collect(Collectors.toCollection(TreeSet::new)));
+  }
+
+  /** The sites that only other gateways reach. */
+  public List<String> reachedThroughOthers() {
+    return loop.read(
         () ->
-            sites.stream()
-                .filter(site -> Iterables.all(replicas(site), Peer::isDown))
-                .collect(Collectors.toCollection(TreeSet::new)));
+            replicas.keySet().stream()
+                .filter(site -> detours.leadTo(site) && Iterables.all(replicas(site), Peer::isDown))
+                .toList());
+  }
+
+  private boolean isDown(String site) {
+    return Iterables.all(replicas(site), Peer::isDown) && !detours.leadTo(site);
   }
 
   /** Asks the replicas of the down sites now, in case one has just come back. */
@@ -131,12 +145,13 @@ public final class Health {
   /** Whether the down sites have had their chance to come back, for a query of that time. */
   boolean areStillDown(Collection<String> sites, long since) {
     long waited = loop.now() - since;
-    return sites.stream()
-        .flatMap(site -> replicas(site).stream())
-        .allMatch(
-            peer ->
-                (peer.unreachable && peer.failedCallSent - since >= REDIAL)
-                    || waited > (peer.silence > DOWN ? TICK : STUCK));
+    return (waited > STUCK || sites.stream().allMatch(detours::areKnown))
+        && sites.stream()
+            .flatMap(site -> replicas(site).stream())
+            .allMatch(
+                peer ->
+                    (peer.unreachable && peer.failedCallSent - since >= REDIAL)
+                        || waited > (peer.silence > DOWN ? TICK : STUCK));
   }
 
   /** The site was down or stalled just now. */
@@ -167,6 +182,21 @@ public final class Health {
       if (now - peer.nextPing >= 0 || (peer.attempts > 0 && now - peer.lastHeard > TICK)) {
         ping(peer);
       }
+    }
+    replicas.keySet().forEach(this::reviewDetours);
+  }
+
+  /** A replica that says that it does not serve would say so to any gateway. */
+  private void reviewDetours(String site) {
+    List<Peer> group = replicas(site);
+    if (Iterables.any(group, Peer::isResponsive) || Iterables.all(group, Peer::isInReach)) {
+      detours.forget(site);
+    } else {
+      detours.seek(
+          site,
+          peers.values().stream()
+              .filter(peer -> peer.node.role() == Role.GATEWAY && !peer.isSelf)
+              .toList());
     }
   }
 
@@ -233,11 +263,14 @@ public final class Health {
   private void change(Peer peer, Runnable change) {
     boolean wasDown = peer.isDown();
     String site = peer.node.site();
-    if (wasDown && site != null && Iterables.all(replicas(site), Peer::isDown)) {
+    if (wasDown && site != null && isDown(site)) {
       failed(site);
     }
     change.run();
     if (peer.isDown() != wasDown) {
+      if (site != null) {
+        reviewDetours(site);
+      }
       watchers.forEach(loop::run);
     }
   }

@@ -12,4 +12,9 @@ public interface Pinger {
    * @param afresh over a new connection, which replaces any silent ones if it works
    */
   CompletableFuture<Boolean> ping(NodeConfig node, boolean afresh);
+
+  /** Has another gateway ping a site's replicas, and gives whether one of them serves. */
+  default CompletableFuture<Boolean> pingThrough(NodeConfig gateway, String site) {
+    return CompletableFuture.completedFuture(false);
+  }
 }

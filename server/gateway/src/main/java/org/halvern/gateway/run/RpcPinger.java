@@ -1,14 +1,54 @@
 package org.halvern.gateway.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.gateway.flow.Pinger;
+import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcClient;
+import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.summaries.SiteCalls;
 
 public record RpcPinger(RpcClient rpc) implements Pinger {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** The request is a site's name. */
+  private static final RpcMethod<byte[], Boolean> PING_SITE =
+      RpcMethod.unary("gateway.v1/PingSite", Codec.BYTES, SiteCalls.SERVES, Role.GATEWAY);
+
+  /** Short, since the caller asks again only once it has an answer. */
+  private static final Duration SITE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Starts to ping sites for the gateways that do not reach them. */
+  public static RpcPinger serve(NodeContext node) {
+    RpcPinger pinger = new RpcPinger(node.rpcClient());
+    node.rpcServer()
+        .handle(
+            PING_SITE,
+            (site, _) -> pinger.anyServes(node.cluster().replicas(new String(site, UTF_8))));
+    return pinger;
+  }
+
+  private CompletableFuture<Boolean> anyServes(List<NodeConfig> replicas) {
+    CompletableFuture<Boolean> any = new CompletableFuture<>();
+    CompletableFuture<?>[] pongs =
+        replicas.stream()
+            .map(replica -> rpc.callDirect(replica, SiteCalls.PING, new byte[0], SITE_TIMEOUT))
+            .map(pong -> pong.thenApply(serves -> serves && any.complete(true)))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(pongs).whenComplete((_, _) -> any.complete(false));
+    return any;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> pingThrough(NodeConfig gateway, String site) {
+    return rpc.callDirect(gateway, PING_SITE, site.getBytes(UTF_8), SITE_TIMEOUT.multipliedBy(2));
+  }
 
   @Override
   public CompletableFuture<Boolean> ping(NodeConfig node, boolean afresh) {

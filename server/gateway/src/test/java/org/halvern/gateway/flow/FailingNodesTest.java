@@ -125,4 +125,30 @@ class FailingNodesTest extends SmallNetwork {
     assertThat(result.missing()).isEmpty();
     assertThat(result.took()).isLessThan(SECOND);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sitesThatOnlyAnotherGatewayReachesAreNeverMissing(boolean refused) {
+    gateway.cutOff = !refused;
+    gateway.refusedBy = refused ? replicas(A) : List.of();
+    SimulatedNetwork.Result first = ask();
+    assertThat(first.missing()).isEmpty();
+    assertThat(first.took()).isLessThan(2 * SECOND);
+    network.time.pass(2 * FlowSettings.DOWN);
+    SimulatedNetwork.Result later = ask();
+    assertThat(later.missing()).isEmpty();
+    assertThat(later.took()).isLessThan(200 * MS);
+    assertThat(gateway.flow.health().reachedThroughOthers()).contains(A);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suchASiteIsSoonMissingOnceItOrThatGatewayDies(boolean siteDies) {
+    gateway.refusedBy = replicas(A);
+    network.time.pass(2 * SECOND);
+    (siteDies ? replicas(A) : List.of(network.gateways.getLast())).forEach(SimulatedNode::kill);
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).containsExactly(A);
+    assertThat(result.took()).isLessThan(SECOND);
+  }
 }

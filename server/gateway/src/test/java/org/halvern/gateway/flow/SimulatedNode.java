@@ -56,6 +56,9 @@ final class SimulatedNode implements Clock {
   /** Whether a gateway's packets to the sites are lost. */
   boolean cutOff;
 
+  /** The nodes to which a firewall refuses its connections. */
+  List<SimulatedNode> refusedBy = List.of();
+
   /** How many times the usual core time its work takes. */
   double slowness = 1;
 
@@ -164,6 +167,28 @@ final class SimulatedNode implements Clock {
     return call(to, 0, call -> call.reply(to.servesReads, 0));
   }
 
+  CompletableFuture<Boolean> pingThrough(SimulatedNode other, List<SimulatedNode> replicas) {
+    return call(
+        other,
+        0,
+        call -> {
+          CompletableFuture<?>[] pongs =
+              replicas.stream()
+                  .map(other::ping)
+                  .map(
+                      pong ->
+                          pong.thenAccept(
+                              serves -> {
+                                if (serves) {
+                                  call.reply(true, 0);
+                                }
+                              }))
+                  .toArray(CompletableFuture<?>[]::new);
+          CompletableFuture.allOf(pongs).whenComplete((_, _) -> call.reply(false, 0));
+          other.after(2 * SimulatedTime.SECOND, () -> call.reply(false, 0));
+        });
+  }
+
   <R> CompletableFuture<R> call(SimulatedNode to, long bytes, Consumer<Call<R>> handler) {
     Call<R> call = new Call<>(to);
     calling.add(call);
@@ -174,7 +199,9 @@ final class SimulatedNode implements Clock {
             send(to, 0, () -> call.atServer.cancel(false));
           }
         });
-    if (to.connectionsDead) {
+    if (refusedBy.contains(to)) {
+      after(travel(to), () -> call.atCaller.completeExceptionally(unreachable()));
+    } else if (to.connectionsDead) {
       to.lost.add(call);
     } else if (!cutOff || to.config.role() == Role.GATEWAY) {
       machine.send(

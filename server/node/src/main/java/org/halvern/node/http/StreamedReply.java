@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.halvern.model.Background;
 
 /**
  * Sends a body of any size so that a client can tell a part from the whole, however the connection
@@ -40,6 +41,7 @@ public final class StreamedReply {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         out.write(bytes, offset, length);
+        Background.giveWay();
       }
 
       @Override

@@ -18,16 +18,15 @@ public final class SiteCalls {
           Codec.sharing(SummaryReply.parser()),
           Role.GATEWAY);
 
+  public static final Codec<Boolean> SERVES =
+      new Codec<>(serving -> new byte[] {(byte) (serving ? 1 : 0)}, reply -> reply[0] == 1);
+
   /**
    * Answered ahead of all work, so it tells a busy replica from a stopped one. The request is
    * empty, and the reply is one byte: whether the replica serves reads.
    */
   public static final RpcMethod<byte[], Boolean> PING =
-      RpcMethod.unary(
-          "summaries.v2/Ping",
-          Codec.BYTES,
-          new Codec<>(serving -> new byte[] {(byte) (serving ? 1 : 0)}, reply -> reply[0] == 1),
-          Role.GATEWAY);
+      RpcMethod.unary("summaries.v2/Ping", Codec.BYTES, SERVES, Role.GATEWAY);
 
   /** How a replica refuses a version that it will never have, as after a loss was accepted. */
   public static final ErrorCode NEVER_HERE = ErrorCode.CONFLICT;

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.halvern.model.Background;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slice cannot be interrupted, and other nodes may share the machine. So heavy queries have
  * threads of their own, at the lowest priority, and the operating system puts all else before them.
+ *
+ * <p>All other long work of the node runs in its {@link #background}, which is held to a share of
+ * the cores once a job has had to wait for them.
  *
  * <p>Slices run on platform threads. Virtual threads are not preempted, and replication and HTTP
  * need their carriers.
@@ -41,12 +45,23 @@ public final class Scheduler implements AutoCloseable {
   /** A core goes on with one batch for this long, so that tiny slices do not fight for the lock. */
   private static final long TURN_NANOS = 300_000;
 
+  /** A run that takes this much longer than on idle cores has met more than a slow wake-up. */
+  private static final long NOTICED_WAIT_NANOS = 2_000_000;
+
   private final int cores;
+  private final BackgroundShare share;
+  private final Background background;
   private final Lane light = new Lane("slice-", Thread.NORM_PRIORITY);
   private final Lane heavy = new Lane("heavy-slice-", Thread.MIN_PRIORITY);
 
   public Scheduler(int cores) {
     this.cores = cores;
+    share = new BackgroundShare(cores, System::nanoTime);
+    background = new Background(share::paceOfThisThread);
+  }
+
+  public Background background() {
+    return background;
   }
 
   /**
@@ -127,6 +142,9 @@ public final class Scheduler implements AutoCloseable {
 
     private void noteWait(long start, long leastNanos) {
       long waited = Math.max(0, System.nanoTime() - start - leastNanos);
+      if (waited > NOTICED_WAIT_NANOS + leastNanos / 4) {
+        share.queryWaited();
+      }
       synchronized (Scheduler.this) {
         waitedNanos += waited;
       }

@@ -31,7 +31,7 @@ final class SliceMeter {
   }
 
   /** A virtual thread has no clock of its own, and so never seems to wait. */
-  private static long clock() {
+  static long clock() {
     return HAS_CPU_CLOCK && !Thread.currentThread().isVirtual()
         ? THREADS.getCurrentThreadCpuTime()
         : System.nanoTime();

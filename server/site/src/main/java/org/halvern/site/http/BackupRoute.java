@@ -12,6 +12,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
+import org.halvern.node.work.LongJobs;
 import org.halvern.replication.BackupFile;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
@@ -35,7 +36,7 @@ public final class BackupRoute {
   private final Witness witness;
   private final Eraser eraser;
   private final Path scratch;
-  private final LongJobs jobs = new LongJobs("backup", 1);
+  private final LongJobs jobs;
 
   public BackupRoute(
       NodeContext node,
@@ -50,6 +51,7 @@ public final class BackupRoute {
     this.witness = witness;
     this.eraser = eraser;
     this.scratch = scratch;
+    jobs = new LongJobs(node.scheduler().background(), "backup", 1);
   }
 
   public void serve() {

@@ -28,6 +28,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.StreamedReply;
+import org.halvern.node.work.LongJobs;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.SiteState;
@@ -56,7 +57,7 @@ public final class ExportRoute {
   private final Replica replica;
   private final SiteState state;
   private final SiteViews views;
-  private final LongJobs exports = new LongJobs("export", EXPORTS_AT_ONCE);
+  private final LongJobs exports;
 
   public ExportRoute(
       NodeContext node, LedgerClient ledger, Replica replica, SiteState state, SiteViews views) {
@@ -66,6 +67,7 @@ public final class ExportRoute {
     this.site = node.self().requireSite();
     this.ledger = ledger;
     this.views = views;
+    exports = new LongJobs(node.scheduler().background(), "export", EXPORTS_AT_ONCE);
   }
 
   public void serve() {

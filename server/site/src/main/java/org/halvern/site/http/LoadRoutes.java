@@ -25,6 +25,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
+import org.halvern.node.work.LongJobs;
 import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.Source;
 import org.halvern.site.source.LoadRequest;
@@ -60,7 +61,7 @@ final class LoadRoutes {
     this.site = node.self().requireSite();
     this.loader = loader;
     this.spellings = spellings;
-    this.loads = new LongJobs("load", loadsAtOnce);
+    this.loads = new LongJobs(node.scheduler().background(), "load", loadsAtOnce);
   }
 
   void serve() {

@@ -56,7 +56,7 @@ public final class SiteQueries implements AutoCloseable {
   private final Cache<PatientTable, SitePatients> ranks =
       CacheBuilder.newBuilder().weakKeys().build();
 
-  private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
+  private final Scheduler scheduler;
   private final WorkingCalls working = new WorkingCalls();
   private final Future<?> reports;
   private final AtomicInteger held = new AtomicInteger();
@@ -84,6 +84,7 @@ public final class SiteQueries implements AutoCloseable {
     this.plans = new PlansInUse(largeWork);
     this.site = node.self().requireSite();
     this.views = views;
+    this.scheduler = node.scheduler();
     this.calls = node.metrics().counter("halvern.site.query.calls");
     this.seconds = node.metrics().counter("halvern.site.query.core.seconds");
     node.metrics().gauge("halvern.site.query.backlog", held);
@@ -108,7 +109,6 @@ public final class SiteQueries implements AutoCloseable {
   @Override
   public void close() {
     reports.cancel(false);
-    scheduler.close();
   }
 
   private SummaryReply answer(SummaryCall envelope, RpcCall call) {

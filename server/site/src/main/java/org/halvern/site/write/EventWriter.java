@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.halvern.ledger.LedgerContact;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Event;
@@ -129,13 +130,17 @@ public final class EventWriter {
   }
 
   /**
-   * Refuses what has no room, and gives the deadline. A large write may take longer than usual, or
-   * no try of it would ever end in time. It first commits an empty entry and hears the ledger in
-   * the usual time, so that it is refused promptly without either majority, and is not logged
-   * behind an earlier try.
+   * Refuses what has no room or could not be acknowledged, and gives the deadline. A large write
+   * may take longer than usual, or no try of it would ever end in time. It first commits an empty
+   * entry and hears the ledger in the usual time, so that it is refused promptly without either
+   * majority, and is not logged behind an earlier try.
    */
   private Deadline admit(EncodedEvents events, Deadline usual) {
     memory.requireRoomFor(events);
+    LedgerContact contact = log.ledger().contact();
+    if (contact.isLost()) {
+      var _ = usual.await(contact.unlessLost(log.ledger().standing()), SiteLog.LEDGER_LATE);
+    }
     int moreSeconds = events.bytes().size() / LARGE_BYTES;
     if (moreSeconds == 0) {
       return usual;
@@ -307,6 +312,7 @@ public final class EventWriter {
             .map(verdict -> SiteLog.logged(applied.mark(), verdict))
             .toList();
     try {
+      log.siblings().requireLedger();
       long version =
           log.siblings().cover(applied.mark(), Deadline.after(MOST_WAIT_FOR_REPORT)).getVersion();
       results.forEach(result -> result.setVersion(version));

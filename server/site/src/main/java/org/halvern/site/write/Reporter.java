@@ -80,6 +80,10 @@ public final class Reporter {
     }
   }
 
+  boolean isCutOff() {
+    return ledger.contact().isLost();
+  }
+
   private boolean covers(Standing coverage, Mark mark) {
     return coverage.getFloor().getPosition() >= mark.position()
         && holds(coverage.getFloor().getPosition(), coverage.getFloor().getHash());

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -58,7 +59,12 @@ public final class Siblings {
 
   /** Starts to answer the other replicas. */
   public void serve() {
-    answer(COVER, this::coverHere);
+    answer(
+        COVER,
+        (request, deadline) -> {
+          requireLedger();
+          return coverHere(request, deadline);
+        });
     answer(PREPARE, this::prepareHere);
     answer(LOADS, (_, _) -> LoadsUnderWay.newBuilder().setCount(ownLoads.get()).build());
   }
@@ -93,6 +99,13 @@ public final class Siblings {
         CoverRequest.newBuilder().setPosition(mark.position()).setHash(mark.hash()).build();
 
     return askLeader(COVER, request, deadline).orElseGet(() -> coverHere(request, deadline));
+  }
+
+  /** A leader that is cut off from the ledger lets the others report for themselves, at once. */
+  void requireLedger() {
+    if (reporter.isCutOff()) {
+      throw new Refusal(ErrorCode.NO_LEDGER, SiteLog.LEDGER_LATE);
+    }
   }
 
   boolean isSelf(String replicaName) {

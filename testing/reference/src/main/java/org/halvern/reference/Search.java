@@ -1,5 +1,7 @@
 package org.halvern.reference;
 
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -101,15 +103,19 @@ final class Search {
       case Guard.Between(Selector term, Guard.Count count) ->
           allowedBy(count, n -> nthAfter(term, previous, n));
       case Guard.Intervening(Pattern term, Guard.Count count, Guard.Tally tally) -> {
-        LongStream later =
-            steps.rows(term, tally).stream()
-                .mapToLong(StepMatch::start)
-                .filter(time -> time > previous);
+        LongStream later = startsAfter(previous, steps.rows(term, tally));
         LongStream counted = tally == Guard.Tally.EVENTS ? later : later.distinct();
         yield allowedBy(count, n -> counted.skip(n - 1).findFirst().orElse(Times.FOREVER));
       }
       default -> Range.ALWAYS;
     };
+  }
+
+  /** The rows are in order. A scan for each step would take hours for a chronic patient. */
+  private static LongStream startsAfter(long time, List<StepMatch> rows) {
+    List<Long> starts = Lists.transform(rows, StepMatch::start);
+    int first = ~Collections.binarySearch(starts, time, (start, _) -> start > time ? 1 : -1);
+    return rows.subList(first, rows.size()).stream().mapToLong(StepMatch::start);
   }
 
   private static Range allowedBy(Guard.Count count, LongUnaryOperator nth) {

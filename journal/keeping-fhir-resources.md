@@ -40,6 +40,8 @@ A list of the elements that are read would be smallest. It would also have been 
 
 Identifiers are compared by their hash, also in a first load. A salt would lie in the same folder, so it would not stop anyone from trying all record numbers. One kind stays as written: an identifier that is all a resource says of its visit or organization, since the event shows it.
 
+Planted names showed that this kept too much. A range's text stayed even where it was prose, and so did any search or identifier under `encounter`, `context` or `partOf`, such as `Encounter?patient.name=…`. That search also became the event's visit key at the site. Now a range's text stays only if it gives the limits, a search for a visit by anything but one identifier is hashed in the event too, and a reference that no event shows is hashed. A keyed hash was weighed again and not built: the key would have to outlive the command, and the only place for it is the folder that it should protect. The threat model says so.
+
 Every example of `fhir-rules.txt` is read twice, from its files and from the kept resources alone, and must give the same events.
 
 ## Corrections

@@ -31,9 +31,8 @@ record ElementRule(SerializedString name, Kind kind) {
     SHOWN
   }
 
-  /** The elements whose text is read as a result or its range. Elsewhere it is prose. */
-  private static final Set<String> WITH_TEXT =
-      Set.of("valueCodeableConcept", "conclusionCode", "referenceRange");
+  /** The elements whose text is read as a result. Elsewhere it is prose. */
+  private static final Set<String> WITH_TEXT = Set.of("valueCodeableConcept", "conclusionCode");
 
   /** FHIR has fewer names. */
   private static final int MAX_KNOWN = 1 << 13;
@@ -49,6 +48,14 @@ record ElementRule(SerializedString name, Kind kind) {
       }
     }
     return rule;
+  }
+
+  /** Of a resource's own element. Only an Encounter is part of a visit. */
+  static ElementRule of(String type, String name) {
+    ElementRule rule = of(name);
+    return rule.is("partOf") && !type.equals("Encounter")
+        ? new ElementRule(rule.name, Kind.FOLLOWED)
+        : rule;
   }
 
   private static Kind kindOf(String name) {
@@ -98,14 +105,20 @@ record ElementRule(SerializedString name, Kind kind) {
     };
   }
 
-  boolean isKept(ElementRule parent, JsonNode value) {
+  /**
+   * @param holder the object that has the element
+   */
+  boolean isKept(ElementRule parent, JsonNode holder, JsonNode value) {
     if (parent.kind == Kind.EXTENSION) {
       return is("url") || is("valueDateTime"); // The time of birth.
     }
     return switch (kind) {
       case KEPT, MODIFIER, ANSWER, FOLLOWED, SHOWN -> true;
       case DROPPED -> false;
-      case TEXT -> WITH_TEXT.contains(parent.name.getValue());
+      case TEXT ->
+          parent.is("referenceRange")
+              ? NormalRange.isInText(holder)
+              : WITH_TEXT.contains(parent.name.getValue());
       case DISPLAY -> parent.is("class");
       case EXTENSION -> parent.is("_birthDate");
       case URL -> !text(value).contains("?");

@@ -30,8 +30,14 @@ record FhirReference(String server, String type, String id, String token) {
     if (target.contains("?")) {
       int at = target.indexOf(SEARCH);
       String search = at < 0 ? target : target.substring(at + SEARCH.length());
+      String searched = lastPart(target.substring(0, target.indexOf('?')));
+      // It becomes the key of a visit that the export lacks, and may have the patient's name.
+      boolean isHidden = searched.equals("Encounter") && (at < 0 || search.contains("&"));
       return new FhirReference(
-          "", lastPart(target.substring(0, target.indexOf('?'))), "", unescaped(search));
+          "",
+          searched,
+          "",
+          isHidden ? DIGESTS + "|" + digest(unescaped(search)) : unescaped(search));
     }
     FhirReference literal = ofUrl(target);
     return new FhirReference(
@@ -91,6 +97,11 @@ record FhirReference(String server, String type, String id, String token) {
 
   boolean isContained() {
     return id.startsWith("#");
+  }
+
+  /** Whether an event may have its token, as its visit or care site. */
+  boolean mayBeShown() {
+    return (mayBe("Encounter") || mayBe("Organization")) && !token.startsWith(DIGESTS);
   }
 
   boolean mayBe(String wanted) {

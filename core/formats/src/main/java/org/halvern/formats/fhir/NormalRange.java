@@ -6,6 +6,7 @@ import static org.halvern.formats.fhir.Elements.text;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.formats.dataset.TextResults.Amount;
@@ -46,18 +47,31 @@ record NormalRange(Limit low, Limit high) {
   }
 
   static NormalRange of(JsonNode element, DecimalMark mark) {
-    var range = new NormalRange(limit(element.path("low")), limit(element.path("high")));
+    NormalRange range = inQuantities(element);
     String text = text(element.path("text"));
-    boolean hasNumbers = !Double.isNaN(range.low.value) || !Double.isNaN(range.high.value);
-    if (hasNumbers || text.isEmpty() || text.length() > MAX_TEXT_CHARS) {
+    if (range.hasNumbers() || text.isEmpty() || text.length() > MAX_TEXT_CHARS) {
       return range;
     }
     Matcher inner = IN_BRACKETS.matcher(text);
     return inText(inner.matches() ? inner.group(1) : text, mark);
   }
 
+  /** Whether the element's text gives its limits. Any other text is prose. */
+  static boolean isInText(JsonNode element) {
+    return !inQuantities(element).hasNumbers()
+        && Stream.of(DecimalMark.values()).anyMatch(mark -> of(element, mark).hasNumbers());
+  }
+
+  private boolean hasNumbers() {
+    return !Double.isNaN(low.value) || !Double.isNaN(high.value);
+  }
+
   String unit() {
     return low.unit.isEmpty() ? high.unit : low.unit;
+  }
+
+  private static NormalRange inQuantities(JsonNode element) {
+    return new NormalRange(limit(element.path("low")), limit(element.path("high")));
   }
 
   private static Limit limit(JsonNode quantity) {

@@ -124,7 +124,8 @@ record Trimmed(
         }
         out.writeEndArray();
       } else if (name.equals("resourceType") || Resources.reads(type, name)) {
-        writeElement(ElementRule.of(""), ElementRule.of(name), element.getValue(), out);
+        writeElement(
+            ElementRule.of(""), ElementRule.of(type, name), resource, element.getValue(), out);
       }
     }
   }
@@ -163,9 +164,9 @@ record Trimmed(
   }
 
   private static void writeElement(
-      ElementRule parent, ElementRule element, JsonNode value, JsonGenerator out)
+      ElementRule parent, ElementRule element, JsonNode holder, JsonNode value, JsonGenerator out)
       throws IOException {
-    if (!element.isKept(parent, value)) {
+    if (!element.isKept(parent, holder, value)) {
       return;
     }
     out.writeFieldName(element.name());
@@ -194,10 +195,10 @@ record Trimmed(
       FhirReference named =
           isShown || element.kind() == Kind.FOLLOWED ? FhirReference.of(object) : null;
       if (named != null && named.id().isEmpty() && !named.isAbsent()) {
-        writeByIdentifier(named, object, isShown, out);
+        writeByIdentifier(named, object, isShown && named.mayBeShown(), out);
       } else {
         for (Map.Entry<String, JsonNode> inner : object.properties()) {
-          writeElement(element, ElementRule.of(inner.getKey()), inner.getValue(), out);
+          writeElement(element, ElementRule.of(inner.getKey()), object, inner.getValue(), out);
         }
       }
       out.writeEndObject();

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Later exports, laid over the kept resources. */
 class KeptResourcesTest {
@@ -199,6 +200,22 @@ class KeptResourcesTest {
             .formatted(identifier),
         "{'resourceType':'Bundle','entry':[{'resource':{'resourceType':'Claim','id':'3','total':'SECRET'}}]}");
     assertThat(source.keptText()).contains("2024-03-01", "UNREAD").doesNotContain("SECRET");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'referenceRange':[{'text':'as agreed with Dr SECRET'}]",
+        "'referenceRange':[{'low':{'value':1},'text':'1-2 for SECRET'}]",
+        "'encounter':{'reference':'Encounter?patient.name=SECRET'}",
+        "'encounter':{'reference':'Encounter?identifier=v|1&patient.name=SECRET'}",
+        "'context':{'type':'EpisodeOfCare','identifier':{'value':'SECRET'}}",
+        "'partOf':[{'identifier':{'value':'SECRET'}},{'reference':'Procedure?patient.name=SECRET'}]"
+      })
+  void norIsProseInARangeOrAReference(String element) throws IOException {
+    var source = new LoadedSource(folder);
+    source.load(Mode.UNSAID, RESULT.formatted("1", "p", "2024-03-01", "," + element));
+    assertThat(source.keptText()).contains("2024-03-01").doesNotContain("SECRET");
   }
 
   @Test

@@ -31,8 +31,8 @@ Release 0.3 had solved this once for 0.2: `Mended` marked each place where the r
 
 None of the three showed in a test that corrected or retracted all of a patient's events. They were found by correcting one event at a time with the released commands, and loading twice.
 
-Two more lost events of sources that no earlier release had loaded. Ordering the rows of stays also reordered their outcomes, by whose places a delta carries ids. And a discharge that a delta brought counted as new to its row, since 0.2 would not have paired it, and so fell with any correction of the open stay. Such a discharge now falls with nothing. So a MEDS stay that an earlier release left open, and that was retracted, gets its discharge once that is paired.
+Two more lost events of sources that no earlier release had loaded. Ordering the rows of stays also reordered their outcomes, by whose places a delta carries ids. And a discharge that a delta brought counted as new to its row, since 0.2 would not have paired it, and so fell with any correction of the open stay. Such a discharge now falls with nothing.
 
-## Cost
+## What it left open
 
-A corrected event keeps its corrected fields under its old code. Events that are new to its row, such as the standard code of `LOINC//718-7`, are left out with it, since they would carry the uncorrected value. Send such a correction again under the new code if queries should find it there.
+A corrected event kept its old code, and a retracted open stay gained a lone discharge. [Carrying corrections over](carrying-corrections-over.md) mends both.

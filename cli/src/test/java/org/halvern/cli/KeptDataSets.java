@@ -69,6 +69,11 @@ final class KeptDataSets {
     }
   }
 
+  /** An untouched patient's event, as the corrected one with the same rows must have it. */
+  static Event asOfCorrectedTwin(Event event) {
+    return withAnotherValue(event).withPatient(event.patient().charAt(0) + "2");
+  }
+
   private static Event withAnotherValue(Event event) {
     return new Event(event.id(), 2, false, event.patient(), event.code(), event.time(), 7, "");
   }

@@ -1,5 +1,6 @@
 package org.halvern.cli;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -123,14 +124,37 @@ class KeptFolderTest {
     List<Event> corrections = Fate.CORRECTED.among(events());
     assertThat(corrections).isNotEmpty().hasSameSizeAs(Fate.UNTOUCHED.among(pinned));
 
+    var stops = new StringBuilder();
     for (String format : KeptDataSets.SITES.keySet()) {
-      KeptDataSets.load(cluster, format, "--replace").succeeded();
+      Run load = KeptDataSets.load(cluster, format, "--replace", "--yes").succeeded();
+      stops.append(load.out()).append(load.err());
     }
     List<Event> reloaded = events();
+    // Three placeholders, a dose that was not given, an order without its end, and an end row.
+    List<Event> named =
+        corrections.stream().filter(event -> stops.indexOf(event.id()) >= 0).toList();
+    assertThat(named)
+        .map(Event::code)
+        .as("the corrections that cannot be carried over")
+        .containsExactlyInAnyOrder(
+            "PERSON:death",
+            "PERSON:death",
+            "PERSON:death",
+            "NDC:00003089421",
+            "RXNORM:205323",
+            "SNOMED:302497006");
+    assertThat(reloaded).containsAll(named);
     assertThat(described(Fate.RETRACTED.among(reloaded))).as("revived").isEmpty();
-    assertThat(described(Fate.CORRECTED.among(reloaded)))
+    assertThat(
+            described(
+                Fate.CORRECTED.among(reloaded).stream().filter(not(named::contains)).toList()))
         .as("the corrected patients' events")
-        .isEqualTo(described(corrections));
+        .isEqualTo(
+            described(
+                Fate.UNTOUCHED.among(reloaded).stream()
+                    .filter(event -> !event.code().equals("RXNORM:205323"))
+                    .map(KeptDataSets::asOfCorrectedTwin)
+                    .toList()));
     for (String format : KeptDataSets.SITES.keySet()) {
       KeptDataSets.load(cluster, format, "--add").succeeded();
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.earlier.Mended;
+import org.halvern.model.Qualifiers;
 
 /** Spells a code as OMOP's vocabulary does, so that all formats and usual spellings agree. */
 public final class CodeSystems {
@@ -208,10 +209,11 @@ public final class CodeSystems {
 
   /** A code of CPT or HCPCS under the other name, as release 0.3 may have stored it; or itself. */
   public static String underOtherLevel(String code) {
-    if (code.startsWith("CPT4:")) {
+    int start = Qualifiers.of(code).length();
+    if (code.startsWith("CPT4:", start)) {
       return code.replace("CPT4:", "HCPCS:");
     }
-    return code.startsWith("HCPCS:") ? code.replace("HCPCS:", "CPT4:") : code;
+    return code.startsWith("HCPCS:", start) ? code.replace("HCPCS:", "CPT4:") : code;
   }
 
   private static String vocabulary(String system) {

@@ -37,6 +37,9 @@ public final class Entry {
   /** The {@link SupersededIds#notice} of each event that it no longer gives under that id. */
   final List<Event> superseded = new ArrayList<>(0);
 
+  /** The {@code EarlierReading} of each of those that a site may have corrected. */
+  List<Event> readings = List.of();
+
   String visit = "";
   int site = NOWHERE;
 
@@ -255,6 +258,11 @@ public final class Entry {
     }
     rules = release;
     return this;
+  }
+
+  void addReading(Event reading) {
+    readings = readings.isEmpty() ? new ArrayList<>(1) : readings;
+    readings.add(reading.withPatient(patient));
   }
 
   void givesFor(String code, Entry dating, List<Entry> rows) {

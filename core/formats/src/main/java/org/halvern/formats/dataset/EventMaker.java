@@ -39,8 +39,10 @@ final class EventMaker {
   private final Map<TagSources, TagSet> tagSets = new ConcurrentHashMap<>();
 
   private final boolean withFormerIds;
+  private final KnownCorrections corrections;
 
-  EventMaker(boolean withFormerIds) {
+  EventMaker(boolean withFormerIds, KnownCorrections corrections) {
+    this.corrections = corrections;
     this.withFormerIds = withFormerIds;
   }
 
@@ -76,7 +78,10 @@ final class EventMaker {
         id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
         id = withIdAtFormerAdmission(id, happening, code);
       }
-      id = withFormerIds ? FormerIds.addedTo(id, happening, code) : id;
+      if (withFormerIds) {
+        id = FormerIds.addedTo(id, happening, code);
+        FormerIds.noteReading(happening, code, corrections);
+      }
       events.add(event(id, happening, code, start.time(), details));
     }
   }

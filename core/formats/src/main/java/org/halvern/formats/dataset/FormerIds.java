@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.earlier.EarlierReading;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
@@ -30,6 +31,26 @@ final class FormerIds {
     return happening.closing == null
         ? withOwn
         : RowIds.withFormerEnd(withOwn, of(happening.closing, Codes.OBSERVATION_END));
+  }
+
+  /** Gives the row the event that release 0.1 made for this code, if a site has corrected it. */
+  static void noteReading(Happening happening, Fact.Code code, KnownCorrections corrections) {
+    Fact.Former former = happening.former;
+    String id = corrections.isEmpty() ? "" : of(happening, code.former());
+    if (former.time() != null && corrections.hasFormer(id)) {
+      Entry row = happening.entry;
+      row.addReading(
+          EarlierReading.of(
+              new Event(
+                  id,
+                  1,
+                  false,
+                  row.patient,
+                  code.former(),
+                  former.time(),
+                  former.value(),
+                  former.unit())));
+    }
   }
 
   /** Whether a visit's own admission or discharge was corrected. */

@@ -77,7 +77,7 @@ public final class Intake {
     this.outlets = new Outlets(sinks, terms);
     this.terms = terms;
     this.kept = kept;
-    this.maker = new EventMaker(terms.mayMeetFormerIds());
+    this.maker = new EventMaker(terms.mayMeetFormerIds(), terms.corrections());
     this.siteChooser = new SiteChooser(sinks.getFirst().size(), terms.seed());
     this.rowTaken = rowTaken;
     visitMap = new VisitMap(kept.notes());

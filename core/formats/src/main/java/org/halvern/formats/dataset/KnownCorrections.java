@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.RowIds;
@@ -52,6 +53,13 @@ public final class KnownCorrections {
   /** Likewise one of {@link RowIds#namesIn} an id. */
   boolean hasName(String name) {
     return RowIds.ofFirstRelease(name).isEmpty() ? mayConcern(name) : hasFormer(name);
+  }
+
+  /** The numbers of the sites for which {@link #hasName} holds. */
+  int[] sitesWith(String name) {
+    return IntStream.range(0, sites.size())
+        .filter(site -> new KnownCorrections(List.of(sites.get(site))).hasName(name))
+        .toArray();
   }
 
   /** Whether any site has corrected this id of release 0.1. */

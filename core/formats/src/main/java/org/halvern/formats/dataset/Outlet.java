@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.earlier.EarlierReading;
 import org.halvern.model.Event;
 
 /** A sink for each site. Threads that share it take turns. */
@@ -13,6 +14,11 @@ record Outlet(List<? extends EventSink> sites, Terms terms) {
     for (Outcome outcome : outcomes) {
       for (Event notice : outcome.entry().superseded) {
         toEverySite(notice);
+      }
+      for (Event reading : outcome.entry().readings) {
+        for (int site : terms.corrections().sitesWith(EarlierReading.idIn(reading))) {
+          sites.get(site).write(reading);
+        }
       }
       claimLegacy(outcome.entry(), outcome.events());
       for (Event event : outcome.events()) {

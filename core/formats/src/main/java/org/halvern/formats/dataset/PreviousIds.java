@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
@@ -10,11 +11,13 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.earlier.EarlierReading;
 import org.halvern.formats.earlier.Release;
 import org.halvern.formats.earlier.RowCodesOf03;
 import org.halvern.formats.source.RowIds;
@@ -80,6 +83,9 @@ final class PreviousIds {
       previousEvents.put(old.entry(), old.events());
       old.events().forEach(event -> earlierEvents.put(event, places.get(old.entry())));
       joints.add(old);
+      old.entry()
+          .readings
+          .forEach(entries.get(requireNonNull(places.get(old.entry())))::addReading);
     }
     return settleAlone(release, entries).stream()
         .map(row -> tie(row, previousEvents.getOrDefault(row.entry().previous, List.of()), joints))
@@ -133,6 +139,9 @@ final class PreviousIds {
         (old, place) -> {
           if (known.add(RowIds.own(old.id()))) {
             entries.get(place).superseded.add(SupersededIds.notice(old));
+            if (history.terms().corrections().mayConcern(RowIds.own(old.id()))) {
+              entries.get(place).addReading(EarlierReading.of(old));
+            }
           }
         });
   }
@@ -148,7 +157,7 @@ final class PreviousIds {
           where(previous, old -> EventFields.composed(old.code()).equals(event.code()));
       List<Event> others = joints.givenByOthers(row.entry(), event, !same.isEmpty());
       if (same.isEmpty() && others.isEmpty() && endsOpenStay(event, previous)) {
-        events.add(event);
+        events.add(event.withId(withOpenStay(event.id(), previous)));
         continue;
       } else if (same.isEmpty()) {
         same = where(recoded, old -> columnOf(old).equals(columnOf(event)));
@@ -171,6 +180,23 @@ final class PreviousIds {
   private static boolean endsOpenStay(Event event, List<Event> previous) {
     return event.code().equals(Codes.DISCHARGE)
         && previous.stream().anyMatch(old -> old.code().equals(Codes.STAY));
+  }
+
+  /** Only a site knows whether it has retracted that stay, or has merely corrected it. */
+  private String withOpenStay(String discharge, List<Event> previous) {
+    String id = discharge;
+    for (String code : List.of(Codes.ADMISSION, Codes.STAY)) {
+      Optional<String> corrected =
+          where(previous, old -> old.code().equals(code)).stream()
+              .flatMap(old -> RowIds.namesIn(old.id()).stream())
+              .filter(history.terms().corrections()::hasName)
+              .findFirst();
+      if (corrected.isEmpty()) {
+        return discharge;
+      }
+      id = RowIds.withOpenStay(id, corrected.get());
+    }
+    return id;
   }
 
   private String withCounterparts(String id, Stream<String> counterparts) {

@@ -1,6 +1,7 @@
 /**
- * How earlier releases read rows. Nothing here gives an event: it only finds the ids under which a
- * site may hold a row or its corrections. These rules are stored data, and must never change.
+ * How earlier releases read rows. This finds the ids under which a site may hold a row or its
+ * corrections, and what those corrections changed. The rules of reading are stored data, and must
+ * never change.
  */
 @NullMarked
 package org.halvern.formats.earlier;

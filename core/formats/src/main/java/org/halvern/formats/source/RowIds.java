@@ -25,12 +25,13 @@ import org.halvern.model.Event;
  * that in, and stores 14 characters.
  *
  * <pre>
- * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " k" }
+ * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " s" formerId | " k" }
  * </pre>
  *
  * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that a
- * later release gave the same row. After "e" stands that of the event which ends this span, and "k"
- * marks an event whose row is kept, and not in the delta itself.
+ * later release gave the same row. After "e" stands that of the event which ends this span, after
+ * "s" one of the stay that this discharge did not end then, and "k" marks an event whose row is
+ * kept, and not in the delta itself.
  *
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
  */
@@ -40,6 +41,7 @@ public final class RowIds {
   static final char BEFORE_FORMER = ' ';
   static final String OF_FIRST_RELEASE = "h";
   static final String BEFORE_FORMER_END = "e";
+  static final String BEFORE_OPEN_STAY = "s";
 
   static final String ONLY_KEPT = "k";
   public static final int CONTENT_CHARS = 14;
@@ -127,6 +129,20 @@ public final class RowIds {
     return formerId.isEmpty() ? id : id + BEFORE_FORMER + BEFORE_FORMER_END + formerId;
   }
 
+  /** Adds to a discharge's id a former one of its admission or stay, which then had no end. */
+  public static String withOpenStay(String id, String formerId) {
+    return withPrevious(id, BEFORE_OPEN_STAY + formerId);
+  }
+
+  /** The ids that {@link #withOpenStay} added. */
+  public static List<String> ofOpenStay(String id) {
+    return WORDS
+        .splitToStream(id)
+        .filter(word -> word.startsWith(BEFORE_OPEN_STAY))
+        .map(word -> word.substring(BEFORE_OPEN_STAY.length()))
+        .toList();
+  }
+
   public static String asOnlyKept(String id) {
     return id + BEFORE_FORMER + ONLY_KEPT;
   }
@@ -183,7 +199,10 @@ public final class RowIds {
 
   /** An event's own id and its former ones. */
   public static List<String> namesIn(String id) {
-    return WORDS.splitToStream(id).filter(word -> !word.startsWith(BEFORE_FORMER_END)).toList();
+    return WORDS
+        .splitToStream(id)
+        .filter(word -> !word.startsWith(BEFORE_FORMER_END) && !word.startsWith(BEFORE_OPEN_STAY))
+        .toList();
   }
 
   /** Without its former ids. */

@@ -101,15 +101,20 @@ public final class StoredIds {
     for (String word : RowIds.WORDS.split(rowId.substring(space + 1))) {
       if (word.startsWith(RowIds.BEFORE_FORMER_END)) {
         formerEnd = word.substring(RowIds.BEFORE_FORMER_END.length());
-      } else if (!word.equals(RowIds.ONLY_KEPT)) {
+      } else if (!word.equals(RowIds.ONLY_KEPT) && !word.startsWith(RowIds.BEFORE_OPEN_STAY)) {
         former.add(formerId(word));
       }
     }
     return new Ids(stored, resource, former, formerEnd);
   }
 
-  private String formerId(String word) {
+  /** The stored form of an id that an earlier release gave. */
+  public String formerId(String word) {
     return word.isEmpty() || word.startsWith(RowIds.OF_FIRST_RELEASE) ? word : of(word).stored();
+  }
+
+  public static boolean isOfFirstRelease(String stored) {
+    return stored.length() == FORMER_ID_CHARS && FORMER_ID.matcher(stored).matches();
   }
 
   /**

@@ -205,6 +205,21 @@ final class CorrectedResource {
     }
   }
 
+  /** Until release 0.3, a placeholder for the date of death gave a death. */
+  void requireNoLostDeath(LoadRequest request) {
+    if (events.stream().anyMatch(CorrectedResource::isDeath)) {
+      return;
+    }
+    for (Slot slot : slots) {
+      if (isDeath(slot.correction) && request.replacesEarlierRelease()) {
+        request.stop(
+            ("at site %s, the death %s was corrected under an earlier release, and its Patient is"
+                    + " now read as alive. Retract it, or give --yes to keep it")
+                .formatted(request.site(), slot.correction.id()));
+      }
+    }
+  }
+
   private static boolean isDeath(Event event) {
     return event.code().equals(Codes.DEATH);
   }

@@ -10,12 +10,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.earlier.EarlierReading;
+import org.halvern.formats.earlier.ResourcesOf03;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
-import org.halvern.formats.source.SkippedRevisions;
-import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
 import org.halvern.formats.source.SupersededIds;
@@ -52,6 +52,9 @@ final class DataSetEvents {
     LegacyClaim claim = LegacyClaim.of(sent);
     if (ListedPatient.isOne(sent)) {
       takeListed(sent.patient());
+    } else if (EarlierReading.isOne(sent)) {
+      unsettled(corrections.ofFormerId(batch.finder, EarlierReading.idIn(sent)))
+          .forEach(found -> findings.reread.noteEdit(batch.asStored(sent, found.id()), found));
     } else if (claim != null) {
       Optional.ofNullable(shared.legacy()).ifPresent(rows -> rows.take(claim, sent, batch.finder));
     } else {
@@ -119,6 +122,10 @@ final class DataSetEvents {
     }
     byResource.values().forEach(events -> takeResource(events, moved));
     earlier.fromCorrectedResources.forEach(sent -> takeOfResource(sent, moved.correctionOf(sent)));
+    var reread = new RereadRows();
+    reread.add(earlier.reread);
+    reread.add(findings.reread);
+    new EarlierCorrections(shared, batch, reread).carryOver();
   }
 
   private boolean isStored(Event joint) {
@@ -163,6 +170,7 @@ final class DataSetEvents {
           matcher.noteNeverStored(ordinal);
         }
       }
+      matcher.requireNoLostDeath(request);
       matcher.passOverOtherDeath(request, live);
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
@@ -237,7 +245,11 @@ final class DataSetEvents {
     Event event =
         batch.asStored(
             sent, isOfResource ? corrections.freeSlot(batch.finder, ids.stored()) : ids.stored());
-    if (correction == null) {
+    if (correction == null && endsRetractedStay(sent, event)) {
+      findings.outranked++;
+      findings.reread.noteLoneDischarge(event);
+      return;
+    } else if (correction == null) {
       findings.doubledTransfers.noteLive(event, shared);
       batch.compare(withCorrectedEnd(event, ids), RowIds.isOnlyKept(sent.id()));
       return;
@@ -245,6 +257,51 @@ final class DataSetEvents {
       shared.changedRows().noteOnlyKept(correction.id());
     }
     leaveOut(event, ids, correction);
+    noteReread(sent, withCorrectedEnd(event, ids), ids, correction);
+  }
+
+  private boolean endsRetractedStay(Event sent, Event event) {
+    if (corrections.isEmpty() || !sent.code().equals(Codes.DISCHARGE)) {
+      return false;
+    }
+    List<String> stay = RowIds.ofOpenStay(sent.id());
+    return !stay.isEmpty()
+        && !request.followsKeptRowsOf(Differences.tableOf(event))
+        && batch.findOwnId(event.id()).isEmpty()
+        && stay.stream()
+            .allMatch(
+                id -> unsettled(corrections.ofFormerId(batch.finder, id)).anyMatch(Event::deleted));
+  }
+
+  /** For an event that is left out, and that an earlier release may have read otherwise. */
+  private void noteReread(Event sent, Event event, Ids ids, Event correction) {
+    Stream<Event> found;
+    if (!ids.resource().isEmpty() && !StoredIds.isOfFirstRelease(correction.id())) {
+      if (correction.deleted()
+          || !(request.replacesEarlierRelease() || ResourcesOf03.mayBeSpelledOtherwise(event))) {
+        return;
+      }
+      found = Stream.of(correction);
+    } else if (ids.former().isEmpty() || correction.id().equals(event.id())) {
+      return;
+    } else {
+      found =
+          corrections
+              .idsOf(sent.id())
+              .distinct()
+              .filter(id -> ids.resource().isEmpty() || StoredIds.isOfFirstRelease(id))
+              .flatMap(id -> corrections.find(batch.finder, id).stream());
+    }
+    for (Event one : unsettled(found).toList()) {
+      findings.reread.noteLeftOut(event, one);
+      if (!ids.resource().isEmpty() && !StoredIds.isOfFirstRelease(one.id())) {
+        findings.reread.noteOfResource(one);
+      }
+    }
+  }
+
+  private Stream<Event> unsettled(Stream<Event> found) {
+    return found.filter(correction -> !EarlierCorrections.isSettled(correction, batch));
   }
 
   private void leaveOut(Event event, Ids ids, Event correction) {
@@ -266,9 +323,8 @@ final class DataSetEvents {
     // Under a superseded id, its notice has the mark.
     String mark = correction.id().equals(event.id()) ? original.mark() : "";
     if (request.isOwn(original)) {
-      MergedCorrections.move(
-              DerivedTags.asCorrectionOf(mark, correction), original, event.patient(), corrections)
-          .ifPresentOrElse(batch.newEvents::add, () -> dropStaleTags(correction, mark));
+      MergedCorrections.move(correction, original, event.patient(), corrections);
+      dropStaleTags(correction, mark);
     }
     if (!ids.resource().isEmpty()) {
       // A resource's rows are found by counting up.
@@ -297,12 +353,7 @@ final class DataSetEvents {
   private void dropStaleTags(Event correction, String mark) {
     Event fresh = DerivedTags.asCorrectionOf(mark, correction);
     if (!fresh.equals(correction) && !corrections.hasPartFor(correction.id())) {
-      batch.newEvents.add(MergedCorrections.nextRevision(fresh));
-      batch.newEvents.add(
-          SkippedRevisions.rowFor(
-              correction,
-              SourceNames.correctionsOf(request.name()),
-              id -> batch.finder.find(id).map(Row::event)));
+      corrections.revise(correction, event -> DerivedTags.asCorrectionOf(mark, event));
     }
   }
 

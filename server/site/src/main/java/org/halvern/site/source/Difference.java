@@ -124,14 +124,14 @@ public final class Difference implements Closeable {
       removeWhatGoes(shared);
       leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
       candidates = shared.changedRows().candidates();
-      shared.merged().follow(stored, this::add);
+      shared.merged().follow(stored);
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {
         shared.corrections().requireNoOldOneGoes(stored, row -> goes(row, shared));
         handOver.make(stored, row -> goes(row, shared), this::add);
       }
       shared.corrections().forEachNewRow(stored, this::add);
-      revisesCorrections = shared.corrections().hasMoved();
+      revisesCorrections = shared.corrections().revisesAny();
     }
 
     added.finish();

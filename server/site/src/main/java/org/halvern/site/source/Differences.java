@@ -36,6 +36,7 @@ final class Differences {
 
   final ReplacedPatients replaced = new ReplacedPatients();
   final DoubledTransfers doubledTransfers = new DoubledTransfers();
+  final RereadRows reread = new RereadRows();
 
   /** The sources of the data sets' events that an event file corrects. */
   final Set<String> corrected = new HashSet<>();
@@ -70,6 +71,7 @@ final class Differences {
     patients.or(more.patients);
     replaced.add(more.replaced);
     doubledTransfers.add(more.doubledTransfers);
+    reread.add(more.reread);
     reliedOn.addAll(more.reliedOn);
     corrected.addAll(more.corrected);
     held.addAll(more.held);
@@ -80,7 +82,7 @@ final class Differences {
   }
 
   long heapBytes() {
-    return eventBytes + replaced.heapBytes() + doubledTransfers.heapBytes();
+    return eventBytes + replaced.heapBytes() + doubledTransfers.heapBytes() + reread.heapBytes();
   }
 
   private static void addAll(ObjectLongHashMap<String> sums, ObjectLongHashMap<String> more) {

@@ -178,6 +178,27 @@ public final class LoadRequest {
         && !source.getRenewedTablesList().containsAll(order.tables());
   }
 
+  /** Whether this release gave the table's events, which the load replaces. */
+  boolean followsKeptRowsOf(String table) {
+    return predecessors()
+            .anyMatch(old -> old.getKeptChange() != 0 && !old.getUnkeptTablesList().contains(table))
+        && !replacesLegacy();
+  }
+
+  /** Whether an earlier release gave the events that the load replaces. */
+  boolean replacesEarlierRelease() {
+    return predecessors()
+        .anyMatch(
+            old ->
+                Sources.holdsRows(old)
+                    && (old.getKeptChange() == 0 || old.getUnkeptTablesCount() > 0));
+  }
+
+  private Stream<Source> predecessors() {
+    return Stream.of(name, order.insteadOf())
+        .map(old -> sources.getOrDefault(old, Source.getDefaultInstance()));
+  }
+
   private List<String> renewedTables() {
     boolean renews = replaces() && hasRowsOfOlderRelease();
     return Stream.concat(

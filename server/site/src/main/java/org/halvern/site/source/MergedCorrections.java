@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.formats.dataset.Codes;
@@ -86,8 +85,8 @@ final class MergedCorrections {
         + live.stream().mapToLong(row -> 2 * Held.inEvent(row.correction)).sum();
   }
 
-  /** Passes on the next revisions of those that have not moved with their resources. */
-  void follow(NewestRows stored, Consumer<Event> add) {
+  /** Moves those that have not moved with their resources. */
+  void follow(NewestRows stored) {
     try (NewestRows.Finder finder = stored.new Finder()) {
       for (Corrected row : live) {
         String id = row.correction.id();
@@ -99,11 +98,10 @@ final class MergedCorrections {
           String successor = request.successorOf(request.patient(record));
           Original filed = row.original.ofRecord(successor == null ? "" : Records.digest(record));
           move(
-                  row.correction,
-                  filed,
-                  successor == null ? request.patient(record) : successor,
-                  corrections)
-              .ifPresent(add);
+              row.correction,
+              filed,
+              successor == null ? request.patient(record) : successor,
+              corrections);
         }
       }
     }
@@ -117,17 +115,16 @@ final class MergedCorrections {
         .anyMatch(row -> request.owns(row.event()));
   }
 
-  /** Empty if the correction has changed the patient, or the event is that patient's already. */
-  static Optional<Event> move(
+  /** Not if the correction has changed the patient, or the event is that patient's already. */
+  static void move(
       Event correction, Original original, String patient, StoredCorrections corrections) {
     if (correction.deleted()
         || correction.patient().equals(patient)
         || !original.patient().equals(Original.patientOf(correction))) {
-      return Optional.empty();
+      return;
     }
-    Event moved = nextRevision(correction.withPatient(patient));
-    corrections.noteMoved(correction, original.ofPatientOf(moved));
-    return Optional.of(moved);
+    corrections.revise(correction, event -> event.withPatient(patient));
+    corrections.note(original.ofPatientOf(correction.withPatient(patient)));
   }
 
   static Event nextRevision(Event event) {

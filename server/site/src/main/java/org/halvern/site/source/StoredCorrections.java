@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
@@ -46,7 +48,8 @@ public final class StoredCorrections {
   /** What is to be stored, by the id of the correction. */
   private final Map<String, Original> originals = new ConcurrentHashMap<>();
 
-  private final Map<String, Event> moved = new ConcurrentHashMap<>();
+  /** The corrections that get their next revision, by id. */
+  private final Map<String, Edit> revised = new ConcurrentHashMap<>();
 
   StoredCorrections(LoadRequest request, NewestRows stored) {
     this.request = request;
@@ -111,6 +114,14 @@ public final class StoredCorrections {
     return namings.stream().flatMap(naming -> naming.of(sentId).all());
   }
 
+  /** The corrections of an id that an earlier release gave. */
+  Stream<Event> ofFormerId(NewestRows.Finder finder, String formerId) {
+    return namings.stream()
+        .map(naming -> naming.formerId(formerId))
+        .distinct()
+        .flatMap(id -> find(finder, id).stream());
+  }
+
   Optional<Event> find(NewestRows.Finder finder, String id) {
     return keys.mayHave(id)
         ? finder.find(id).map(Row::event).filter(row -> row.revision() > 1)
@@ -171,14 +182,21 @@ public final class StoredCorrections {
     return met.contains(id);
   }
 
-  /** A merge gives the correction its next revision. */
-  void noteMoved(Event correction, Original now) {
-    moved.put(correction.id(), correction);
-    note(now);
+  /** All changes that a load makes in a stored correction are its one next revision. */
+  void revise(Event correction, UnaryOperator<Event> change) {
+    revised.compute(
+        correction.id(),
+        (_, last) -> new Edit(correction, change.apply(last == null ? correction : last.after())));
   }
 
-  boolean hasMoved() {
-    return !moved.isEmpty();
+  /** With the content that the load has given it so far. */
+  Event asRevised(Event correction) {
+    Edit edit = revised.get(correction.id());
+    return edit == null ? correction : edit.after();
+  }
+
+  boolean revisesAny() {
+    return !revised.isEmpty();
   }
 
   void note(Original original) {
@@ -230,12 +248,14 @@ public final class StoredCorrections {
         original
             .rowAfter(finder.find(Original.rowIdOf(original.id())).map(Row::event))
             .ifPresent(action);
-        Event correction = moved.get(original.id());
-        if (correction != null) {
-          action.accept(
-              SkippedRevisions.rowFor(
-                  correction, original.source(), id -> finder.find(id).map(Row::event)));
-        }
+      }
+      for (Edit edit : revised.values()) {
+        Original original = originals.get(edit.before().id());
+        String source =
+            original == null ? SourceNames.correctionsOf(request.name()) : original.source();
+        action.accept(MergedCorrections.nextRevision(edit.after()));
+        action.accept(
+            SkippedRevisions.rowFor(edit.before(), source, id -> finder.find(id).map(Row::event)));
       }
     }
   }

@@ -36,6 +36,7 @@ import org.halvern.cli.load.VocabularyCommand;
 import org.halvern.cli.query.AtlasCommand;
 import org.halvern.cli.query.CodesCommand;
 import org.halvern.cli.query.CohortCommand;
+import org.halvern.cli.query.DefinitionsCommand;
 import org.halvern.cli.query.QueryCommand;
 import org.halvern.cli.query.VerifyCommand;
 import picocli.CommandLine;
@@ -69,6 +70,7 @@ public final class Halvern {
           QueryCommand.class,
           CohortCommand.class,
           AtlasCommand.class,
+          DefinitionsCommand.class,
           ExportCommand.class,
           VerifyCommand.class,
           VocabularyCommand.class,

@@ -207,6 +207,11 @@ class OpenApiTest {
     call(200, "gateway", "POST", "/v1/code-names", Map.of("codes", List.of("x", "X")));
     call(200, "gateway", "POST", "/v1/readings", Map.of("query", EVERY_SHAPE));
     call(400, "gateway", "POST", "/v1/readings", Map.of("query", "THEN"));
+    call(200, "gateway", "POST", "/v1/definitions", Map.of("name", "x", "query", "\"x\""));
+    assertThat(call(200, "gateway", "GET", "/v1/definitions", null)).hasSize(1);
+    call(200, "gateway", "GET", "/v1/definitions?search=x&brief=true", null);
+    call(200, "gateway", "GET", "/v1/definitions/x@1", null);
+    call(404, "gateway", "GET", "/v1/definitions/x@2", null);
     var export = Map.of("query", "\"x\"", "format", "omop", "cohortId", 3);
     call(200, "gateway", "POST", "/v1/cohorts", export);
     var query =

@@ -108,6 +108,7 @@ class RebuildLedgerTest {
     client.write("a", List.of(event("q1", "MOVED")));
     JsonNode old = ask("\"MOVED\"").succeeded().json();
     Path backup = folder.resolve("ledger.zip");
+    String id = CLUSTER.run("definitions save", "moved", "\"MOVED\"").succeeded().out().strip();
     CLUSTER.run("backup", "--ledger", backup).succeeded();
     Correction move = new Correction("move", List.of("a", "b"));
     Correction withdrawn = new Correction("withdrawn", List.of("a", "b"));
@@ -132,6 +133,8 @@ class RebuildLedgerTest {
     CLUSTER.run("up").succeeded();
     assertThat(members(ask("\"MOVED\"").succeeded().json())).containsExactlyInAnyOrder("q2", "q3");
     assertThat(members(askAt(old, "\"MOVED\"").succeeded().json())).containsExactly("q1");
+    assertThat(members(askAt(old, "SAVED \"" + id + "\"").succeeded().json()))
+        .containsExactly("q1");
     assertThat(CLUSTER.run("audit", "--site", "a").succeeded().out()).contains("export", "backup");
     client.withdraw("a", "waits, é");
 

@@ -56,6 +56,9 @@ class RolesTest {
       POST /v1/queries                         counts members
       POST /v1/cohorts                         members
       POST /v1/readings                        counts members
+      POST /v1/definitions                     counts members
+      GET /v1/definitions                      counts members
+      GET /v1/definitions/{definition}         counts members
       POST /v1/code-names                      counts members
       GET /v1/codes                            counts members
       GET /v1/vocabularies                     counts members write:a write:b

@@ -15,6 +15,67 @@ import org.openqa.selenium.Keys;
     disabledReason = "needs chromium and chromedriver on the path")
 class WorkbenchTypedTextTest extends WorkbenchFixture {
   @Test
+  void aSavedQueryIsFoundByAColleagueOnAPhoneAndBuiltOn() throws IOException {
+    browser.write("\"RXNORM:1\" THEN THEN");
+    browser.click("Save…");
+    browser.sees("#save-dialog", "cannot be changed");
+    browser.press("bleeds", Keys.ENTER);
+    browser.sees("#save-remark", "Expected a code");
+    browser.all("#close-save").getFirst().click();
+    browser.write(BLEEDS + " -- Haemorrhage " + MARKUP);
+    browser.click("Save…");
+    browser.sees("#save-dialog", "cannot be changed");
+    browser.press(Keys.ENTER);
+    browser.sees("#imported", "SAVED \"bleeds@1\"");
+    browser.sees("#definitions", "bleeds@1", "admin");
+    CLUSTER.run("definitions save", "drug", "\"RXNORM:1\"").succeeded();
+
+    browser.openInANewTab(page, newToken("colleague", "members"));
+    browser.resize(375, 700);
+    browser.sees("#definitions", "bleeds@1", "drug@1");
+    browser.click("drug@1");
+    browser.sees("#definition-text", "RXNORM:1");
+    browser.click("Build on it");
+    browser.press(" AND NOT");
+    browser.all("#definition-search").getFirst().sendKeys("haemorrhage");
+    eventually(
+        () -> assertThat(browser.text("#definitions")).contains("bleeds").doesNotContain("drug"));
+    eventually(() -> browser.click("bleeds@1"));
+    browser.sees("#definition-text", BLEEDS, MARKUP);
+    browser.photograph("aSavedDefinitionOnAPhone");
+    browser.click("Insert at the cursor");
+    browser.sees(".cm-content", "SAVED \"drug@1\" AND NOT SAVED \"bleeds@1\"");
+    browser.click("Run");
+    browser.sees(".count", "15");
+    browser.sees("#reading", "drug@1, bleeds@1");
+    assertThat(browser.text("#unknown-codes")).isEmpty();
+  }
+
+  @Test
+  void anEarlierVersionIsEditedIntoANewOneAndLosesNoTypedText() {
+    CLUSTER.run("definitions save", "lab", "--", "-- first\nBY DAY; \"LAB:1\"").succeeded();
+    CLUSTER.run("definitions save", "lab", "\"LAB:1\" -- second").succeeded();
+    browser.openInANewTab(page, newToken("editor", "counts"));
+    browser.write("-- my draft");
+    browser.sees("#definitions", "lab@2");
+    browser.click("lab@2");
+    browser.sees("#definition-text", "second");
+    eventually(() -> browser.all("#definition-version option").getLast().click());
+    browser.sees("#definition-text", "first");
+    browser.click("Edit its text");
+    browser.sees("#imported", "Bring it back");
+    browser.click("Save…");
+    browser.sees("#save-remark", "after lab@2, by admin");
+    browser.press(Keys.ENTER);
+    browser.sees("#definitions", "lab@3", "editor");
+    assertThat(CLUSTER.run("definitions show", "lab@3").succeeded().out()).contains("first");
+    browser.click("lab@3");
+    browser.sees("#definition-text", "first");
+    browser.click("Build on it");
+    browser.sees(".cm-content", "BY DAY; SAVED \"lab@3\"");
+  }
+
+  @Test
   void aTokenThatFailsDuringARunTakesNoKeys() {
     browser.intercept("/v1/queries", "{\"http\": 401, \"error\": \"revoked\"}");
     browser.run(BLEEDS);

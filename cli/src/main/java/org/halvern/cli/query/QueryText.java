@@ -40,7 +40,7 @@ final class QueryText {
 
   @Mixin private final FileEncoding encoding = new FileEncoding();
 
-  @Parameters(arity = "0..1", paramLabel = "TEXT", description = "The query.")
+  @Parameters(index = "0+", arity = "0..1", paramLabel = "TEXT", description = "The query.")
   private @Nullable String text;
 
   /**

@@ -22,6 +22,7 @@ import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.atlas.AtlasDefinition;
 import org.halvern.language.ParsedQuery;
+import org.halvern.language.SavedTexts;
 import org.halvern.model.Refusal;
 import org.halvern.model.Vocabulary;
 import org.halvern.reference.Reference;
@@ -115,7 +116,8 @@ public final class VerifyCommand extends HalvernCommand {
           .underRules(rules)
           .expand(vocabulary);
     }
-    ParsedQuery query = ParsedQuery.parse(asked.text()).underRules(rules);
+    SavedTexts saved = SavedTexts.usedBy(asked.text(), client.definitions(), _ -> {});
+    ParsedQuery query = ParsedQuery.parse(asked.text(), saved).underRules(rules);
     return version == 0 ? query : query.expand(NetworkVocabulary.fetch(client, version));
   }
 

@@ -171,6 +171,10 @@ public final class HalvernClient implements AutoCloseable {
         });
   }
 
+  public DefinitionsClient definitions() {
+    return new DefinitionsClient(this);
+  }
+
   /** Saves all of the events or none. Returns the site version from which snapshots hold them. */
   public long write(String site, List<Event> events) {
     return postEvents(site, ClientJson.events(events)).required("version").asLong();

@@ -1,13 +1,16 @@
 package org.halvern.language;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.halvern.language.Meaning.Events;
 import org.halvern.language.Meaning.Matches;
 import org.halvern.language.Meaning.Patients;
+import org.halvern.language.grammar.QueryParser;
 import org.halvern.language.grammar.QueryParser.AtomContext;
 import org.halvern.language.grammar.QueryParser.CohortContext;
 import org.halvern.language.grammar.QueryParser.DefinitionContext;
@@ -30,23 +33,38 @@ final class Analyzer {
   private final Ambiguity ambiguity;
   private final Roles roles;
   private final Definitions definitions = new Definitions();
-  private final Origins origins = new Origins();
+  private final Origins origins;
   private final QueryContext query;
   private final Filters filters;
-  private final Attrition attrition = new Attrition();
+  private final Attrition attrition;
+  private final Shared shared;
 
-  private Analyzer(QueryTokens source, int rules) {
+  /** What a query has in common with its saved definitions. Each of those is read once. */
+  private record Shared(
+      SavedTexts saved, Rules rules, Origins origins, Map<String, Included> included) {}
+
+  private record Included(Meaning meaning, String headers) {}
+
+  private Analyzer(QueryTokens source, Shared shared, Attrition attrition) {
+    this.shared = shared;
+    this.origins = shared.origins();
+    this.attrition = attrition;
     this.source = source;
     this.ambiguity = new Ambiguity(source);
     this.roles = new Roles(source);
     this.query = source.parse();
     this.filters =
-        new Filters(origins, query.BY() != null, query.AS_WRITTEN() != null, new Rules(rules));
+        new Filters(origins, query.BY() != null, query.AS_WRITTEN() != null, shared.rules());
   }
 
   /** The stages' trees are as written: a name shares its definition, and nothing is flattened. */
   record Analysis(
-      List<Stage> stages, TimeScale scale, boolean asWritten, Rules rules, Origins origins) {
+      List<Stage> stages,
+      TimeScale scale,
+      boolean asWritten,
+      Rules rules,
+      Origins origins,
+      SavedTexts saved) {
     boolean byDay() {
       return scale == TimeScale.BY_DAY;
     }
@@ -56,11 +74,26 @@ final class Analyzer {
     }
   }
 
-  static Analysis analyze(String text, int rules) {
-    return new Analyzer(new QueryTokens(text), rules).analyze();
+  static Analysis analyze(String text, SavedTexts saved, int rules) {
+    Shared shared = new Shared(saved, new Rules(rules), new Origins(), new HashMap<>());
+    Attrition rows = new Attrition();
+    Filters filters = new Analyzer(new QueryTokens(text), shared, rows).analyze();
+    return new Analysis(
+        rows.stages(),
+        filters.scale(),
+        filters.asWritten(),
+        filters.rules(),
+        shared.origins(),
+        saved);
   }
 
-  private Analysis analyze() {
+  /** Fills in the attrition, and returns the filters of the headers that hold. */
+  private Filters analyze() {
+    AtomContext first = query.cohort().operand().atom();
+    if (query.getStart().getType() == QueryParser.SAVED
+        && first.getStop().equals(query.cohort().getStop())) {
+      return analyzeSaved(first.getStop(), attrition);
+    }
     for (DefinitionContext definition : query.definition()) {
       Token name = definition.name().getStart();
       definitions.checkNew(name);
@@ -71,8 +104,34 @@ final class Analyzer {
       }
     }
     chain(query.cohort(), attrition);
-    return new Analysis(
-        attrition.stages(), filters.scale(), filters.asWritten(), filters.rules(), origins);
+    return filters;
+  }
+
+  private Filters analyzeSaved(Token reference, Attrition rows) {
+    String text = shared.saved().textOf(reference);
+    return origins.inSaved(
+        reference, () -> new Analyzer(new QueryTokens(text), shared, rows).analyze());
+  }
+
+  private Meaning saved(Token reference) {
+    String id = Literals.text(reference);
+    Included included = shared.included().get(id);
+    if (included == null) {
+      Attrition rows = attrition.another();
+      String headers = analyzeSaved(reference, rows).headers();
+      included = new Included(rows.end(), headers);
+      shared.included().put(id, included);
+      if (included.meaning() instanceof Events events) {
+        origins.nameSaved(events.selector(), reference);
+      }
+    }
+    if (!included.headers().equals(filters.headers())) {
+      throw QueryTokens.error(
+          reference,
+          "The headers of %s (%s) are not those of this query (%s), so it would mean something else here. Give both the same."
+              .formatted(id, included.headers(), filters.headers()));
+    }
+    return included.meaning();
   }
 
   /** Adds to {@code rows} each phrase that narrows the chain, with the meaning up to there. */
@@ -296,13 +355,15 @@ final class Analyzer {
   }
 
   private Meaning atom(AtomContext atom) {
-    if (atom.QUOTED() != null) {
+    if (atom.QUOTED() != null && atom.SAVED() == null) {
       return new Events(code(atom), Size.ofCode(Literals.text(atom.getStop())), filters);
     }
     Meaning inner =
         atom.name() != null
             ? definitions.find(atom.getStart())
-            : chain(atom.cohort(), attrition.another());
+            : atom.SAVED() != null
+                ? saved(atom.getStop())
+                : chain(atom.cohort(), attrition.another());
     return inner.withSize(inner.size().nested().checked(atom.getStart()));
   }
 

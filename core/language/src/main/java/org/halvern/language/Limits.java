@@ -12,6 +12,9 @@ public final class Limits {
   /** Parentheses inside each other, a name counting as a pair. */
   public static final int NESTING = 64;
 
+  /** Different ones that a query uses, itself or through others. */
+  public static final int SAVED_DEFINITIONS = 256;
+
   public static final int STEPS_AND_GUARDS = 128;
   public static final int CODES_PER_SELECTOR = 100_000;
 

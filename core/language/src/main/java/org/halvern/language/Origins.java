@@ -1,7 +1,10 @@
 package org.halvern.language;
 
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.Token;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Guard;
@@ -15,6 +18,22 @@ final class Origins {
 
   private final IdentityHashMap<Guard, String> guardNames = new IdentityHashMap<>();
 
+  /** The references that lead to the text being read, from the query's own inwards. */
+  private final List<Token> references = new ArrayList<>();
+
+  /** Reads a saved definition. Whatever stands in it is placed at the query's own reference. */
+  <T> T inSaved(Token reference, Supplier<T> reading) {
+    references.add(reference);
+    try {
+      return reading.get();
+    } catch (Refusal refusal) {
+      throw QueryTokens.error(
+          reference, "In %s: %s".formatted(Literals.text(reference), refusal.getMessage()));
+    } finally {
+      references.removeLast();
+    }
+  }
+
   void call(Guard guard, String name) {
     guardNames.put(guard, name);
   }
@@ -24,11 +43,17 @@ final class Origins {
   }
 
   void name(Selector selector, String name) {
-    names.putIfAbsent(selector, name);
+    names.putIfAbsent(
+        selector,
+        references.isEmpty() ? name : name + " in " + Literals.text(references.getLast()));
+  }
+
+  void nameSaved(Selector selector, Token reference) {
+    names.put(selector, Literals.text(reference));
   }
 
   void place(Selector selector, Token at) {
-    places.put(selector, QueryTokens.place(at));
+    places.put(selector, QueryTokens.place(references.isEmpty() ? at : references.getFirst()));
   }
 
   @Nullable String nameOf(Selector selector) {

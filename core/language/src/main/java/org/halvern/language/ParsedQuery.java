@@ -32,7 +32,12 @@ public final class ParsedQuery {
    * @throws org.halvern.model.Refusal with a line and column, if the text is no query
    */
   public static ParsedQuery parse(String text) {
-    return new ParsedQuery(text, Analyzer.analyze(text, Snapshot.CURRENT_RULES), null);
+    return parse(text, SavedTexts.NONE);
+  }
+
+  /** The same for a text that may use saved definitions. */
+  public static ParsedQuery parse(String text, SavedTexts saved) {
+    return new ParsedQuery(text, Analyzer.analyze(text, saved, Snapshot.CURRENT_RULES), null);
   }
 
   private ParsedQuery(String text, Analysis analysis, @Nullable Vocabulary vocabulary) {
@@ -100,11 +105,15 @@ public final class ParsedQuery {
     return text;
   }
 
+  public SavedTexts saved() {
+    return analysis.saved();
+  }
+
   /** The same text, before any {@link #expand}, as a snapshot with these rules reads it. */
   public ParsedQuery underRules(int rules) {
     return rules == Snapshot.CURRENT_RULES
         ? this
-        : new ParsedQuery(text, Analyzer.analyze(text, rules), null);
+        : new ParsedQuery(text, Analyzer.analyze(text, saved(), rules), null);
   }
 
   /** It holds {@link Selector.Under} until {@link #expand} has been called. */

@@ -89,7 +89,8 @@ final class Phrases {
     boolean beforeAtom =
         switch (next.getType()) {
           case QueryLexer.QUOTED, QueryLexer.OPEN, QueryLexer.UNDER -> true;
-          case QueryLexer.NAME -> defined.contains(next.getText());
+          case QueryLexer.NAME ->
+              defined.contains(next.getText()) && !SavedTexts.isKeyword(tokens.get(at));
           default -> false;
         };
     return defined.contains(tokens.get(at).getText()) && !beforeAtom;

@@ -4,6 +4,7 @@ import static org.halvern.language.Limits.grouped;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -60,6 +61,15 @@ final class QueryTokens {
     parser.removeErrorListeners();
     parser.addErrorListener(new SyntaxErrors());
     return parser.query();
+  }
+
+  /** The quoted texts that follow a keyword. */
+  List<Token> quotedAfter(int keyword) {
+    return IntStream.range(1, tokens.size())
+        .filter(at -> tokens.get(at - 1).getType() == keyword)
+        .mapToObj(tokens::get)
+        .filter(token -> token.getType() == QueryLexer.QUOTED)
+        .toList();
   }
 
   String excerpt(ParserRuleContext phrase) {

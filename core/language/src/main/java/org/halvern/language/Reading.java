@@ -87,6 +87,10 @@ final class Reading {
           0,
           "Rows count as written, as in OHDSI: with their own dates and default ends, a bound as its number, and only listed descendants that are not withdrawn.");
     }
+    List<String> saved = analysis.saved().byId().keySet().stream().map(String::valueOf).toList();
+    if (!saved.isEmpty()) {
+      reading.add(0, "Saved definitions are written out above: " + String.join(", ", saved) + ".");
+    }
     return String.join("\n", reading.lines);
   }
 

@@ -180,6 +180,8 @@ final class SyntaxErrors extends BaseErrorListener {
             switch (found.getTokenIndex() == 0 ? Token.INVALID_TYPE : previous.getType()) {
               case QueryParser.TIMES -> "Name the tag in double quotes: > 3 TIMES \"range_high\".";
               case QueryParser.CALLED -> "Put the name in double quotes: CALLED \"Adults\".";
+              case QueryParser.SAVED ->
+                  "Put the name and version in double quotes: SAVED \"diabetes@2\".";
               case QueryParser.MAPPED_TO ->
                   "Write MAPPED TO \"SNOMED:73211009\", or MAPPED TO UNDER that.";
               case QueryParser.ENDING -> "Write a window after it: ENDING ON OR AFTER IT.";

@@ -20,7 +20,7 @@ class PhrasesTest {
       strings = {
         "as", "written", "time", "called", "clipped", "codes", "dates", "DURING", "during", "end",
         "ending", "events", "in", "its", "joined", "lasting", "mapped", "next", "no", "OF", "same",
-        "span", "the", "times", "visit", "where", "wholly"
+        "saved", "span", "the", "times", "visit", "where", "wholly"
       })
   void anOldQueryKeepsItsMeaning(String word) {
     assertThat(query(OLD_QUERY.formatted(word))).isEqualTo(query(OLD_QUERY.formatted("plain")));
@@ -32,6 +32,12 @@ class PhrasesTest {
             query(
                 "DEFINE during = \"A\"; DEFINE visit = \"B\"; during AND during visit AND visit in the same visit"))
         .isEqualTo(query("\"A\" AND DURING \"B\" AND \"B\" IN THE SAME VISIT"));
+  }
+
+  @Test
+  void savedIsANameBeforeAnyOtherWord() {
+    assertThat(query("DEFINE saved = \"A\"; DEFINE where = \"B\"; saved where \"n\" > 1"))
+        .isEqualTo(query("\"A\" WHERE \"n\" > 1"));
   }
 
   private static Query query(String text) {

@@ -100,6 +100,13 @@ record CohortExport(QueryBody query, CohortTable table) {
     json.writeStartObject();
     json.writeNumberField("recordVersion", RECORD_VERSION);
     json.writeStringField("query", answer.query().text());
+    if (!answer.query().saved().byId().isEmpty()) {
+      json.writeObjectFieldStart("definitions");
+      for (var saved : answer.query().saved().byId().entrySet()) {
+        json.writeStringField(saved.getKey().toString(), saved.getValue());
+      }
+      json.writeEndObject();
+    }
     json.writeStringField("format", table.format());
     if (table instanceof CohortTable.Omop(int cohortId)) {
       json.writeNumberField("cohortId", cohortId);

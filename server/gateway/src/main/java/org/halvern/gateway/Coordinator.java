@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.halvern.formats.atlas.AtlasDefinition;
 import org.halvern.gateway.codes.Vocabularies;
@@ -22,10 +23,12 @@ import org.halvern.gateway.run.PartSender;
 import org.halvern.gateway.run.Question;
 import org.halvern.gateway.run.Setting;
 import org.halvern.language.ParsedQuery;
+import org.halvern.language.SavedTexts;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
 import org.halvern.match.merge.Findings;
+import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
@@ -41,6 +44,7 @@ record Coordinator(
     Snapshots snapshots,
     Directories directories,
     Vocabularies vocabularies,
+    Function<Deadline, DefinitionLibrary> definitions,
     Scheduler scheduler,
     FlowControl flow,
     PartSender parts) {
@@ -76,7 +80,8 @@ record Coordinator(
     Deadline deadline = deadlineOf(request, startNanos);
     ParsedQuery written =
         request.atlas().isPresent() ? null : parse(request.text(), memory, startNanos, deadline);
-    Attempt attempt = begin(request, asker, startNanos);
+    SavedTexts saved = written == null ? SavedTexts.NONE : written.saved();
+    Attempt attempt = begin(request, saved, asker, startNanos);
     Snapshot snapshot = attempt.found.snapshot();
 
     ParsedQuery query =
@@ -114,7 +119,8 @@ record Coordinator(
       long startNanos,
       BooleanSupplier abandoned)
       throws InterruptedException {
-    Attempt attempt = begin(request.at(earlier.snapshot().id()), asker, startNanos);
+    Attempt attempt =
+        begin(request.at(earlier.snapshot().id()), earlier.query().saved(), asker, startNanos);
     return finish(attempt, earlier.question(), memory, abandoned);
   }
 
@@ -133,10 +139,10 @@ record Coordinator(
     return new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
   }
 
-  private Attempt begin(QueryBody request, Asker asker, long startNanos) {
+  private Attempt begin(QueryBody request, SavedTexts saved, Asker asker, long startNanos) {
     Deadline deadline = deadlineOf(request, startNanos);
     long asked = System.nanoTime();
-    Act act = Act.query(asker.name(), request.text(), request.options());
+    Act act = Act.query(asker.name(), saved.appendedTo(request.text()), request.options());
     Snapshots.Found found = joined(snapshots.take(request.snapshot(), act, deadline.left()));
     CompletableFuture<Directory> directory =
         directories.covering(found.snapshot(), deadline.left());
@@ -296,7 +302,10 @@ record Coordinator(
   private ParsedQuery parse(
       String text, MemoryBudget.Account memory, long startNanos, Deadline deadline) {
     memory.charge(QueryWeight.toParse(text));
-    ParsedQuery query = Parsing.parse(scheduler, text, startNanos, deadline);
+    SavedTexts saved =
+        SavedTexts.usedBy(
+            text, definitions.apply(deadline), used -> memory.charge(QueryWeight.ofSaved(used)));
+    ParsedQuery query = Parsing.parse(scheduler, text, saved, startNanos, deadline);
     memory.charge(QueryWeight.ofLists(query));
     return query;
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.CodeRoutes;
 import org.halvern.gateway.codes.KnownTotals;
@@ -25,8 +26,10 @@ import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
+import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
@@ -43,6 +46,7 @@ public final class GatewayNode {
 
   private final NodeContext node;
   private final MemoryBudget memory;
+  private final Coordinator coordinator;
   private final Scheduler scheduler;
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
@@ -59,11 +63,14 @@ public final class GatewayNode {
             ledger.snapshots(),
             directories,
             vocabularies,
+            ledger.definitions()::until,
             census,
             ledger.blurKeys(),
             FlowSettings.defaults(Runtime.getRuntime().maxMemory() / 2));
     gateway.serveCodes(ledger, vocabularies, census);
     new SharedIdsRoute(ledger.snapshots(), directories, ledger.audit(), gateway.memory)
+        .addTo(node.http());
+    new DefinitionRoutes(gateway.coordinator, ledger.definitions(), gateway.memory)
         .addTo(node.http());
     new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node.http());
     return () -> {
@@ -79,6 +86,7 @@ public final class GatewayNode {
       Snapshots snapshots,
       Directories directories,
       Vocabularies vocabularies,
+      Function<Deadline, DefinitionLibrary> definitions,
       KnownTotals totals,
       BlurKeys blurKeys,
       FlowSettings settings) {
@@ -105,11 +113,12 @@ public final class GatewayNode {
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     Merger merger = new Merger(flow, Merger.Caller.over(node.rpcClient()), scheduler, memory);
     new PartService(merger, directories, memory, settings.pieceBytes()).serve(node);
-    Coordinator coordinator =
+    coordinator =
         new Coordinator(
             snapshots,
             onceWarm(directories),
             vocabularies,
+            definitions,
             scheduler,
             flow,
             new PartSender(node, merger, memory));

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.halvern.language.ParsedQuery;
+import org.halvern.language.SavedTexts;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -20,12 +21,13 @@ final class Parsing {
   /**
    * @param startNanos when the request arrived, which is its place among the work of others
    */
-  static ParsedQuery parse(Scheduler scheduler, String text, long startNanos, Deadline deadline) {
+  static ParsedQuery parse(
+      Scheduler scheduler, String text, SavedTexts saved, long startNanos, Deadline deadline) {
     AtomicReference<ParsedQuery> parsed = new AtomicReference<>();
     try {
       scheduler
           .job(new Priority(startNanos, NANOS_PER_CHARACTER * text.length()), deadline::passed)
-          .run(1, _ -> parsed.set(ParsedQuery.parse(text)));
+          .run(1, _ -> parsed.set(ParsedQuery.parse(text, saved)));
     } catch (CancellationException e) {
       if (!deadline.passed()) {
         throw e;

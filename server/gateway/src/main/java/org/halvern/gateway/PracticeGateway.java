@@ -26,6 +26,7 @@ import org.halvern.ledger.Act;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.Snapshots;
 import org.halvern.match.plan.Planner;
+import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.Directory;
 import org.halvern.model.Snapshot;
 import org.halvern.node.NodeContext;
@@ -117,6 +118,7 @@ public final class PracticeGateway implements AutoCloseable {
             (_, _) -> {
               throw new IllegalStateException("there is no vocabulary");
             },
+            _ -> DefinitionLibrary.EMPTY,
             scheduler,
             flow,
             new PartSender(node, merger, memory));

@@ -23,12 +23,20 @@ final class QueryWeight {
   /** What is charged for each code allows for so many characters. */
   private static final int USUAL_CODE_CHARS = 24;
 
+  /** A saved text as it arrives, as the parser reads it, and in the audit entry. */
+  private static final int HEAP_PER_SAVED_CHAR = 16;
+
   private static final Pattern WORD = Pattern.compile("--.*+|\"[^\"]*+\"|\\w++|\\S");
 
   private QueryWeight() {}
 
   static long toParse(String text) {
     return HEAP_PER_WORD * WORD.matcher(text).results().limit(Limits.TOKENS).count();
+  }
+
+  /** No request's body has been charged for this text. */
+  static long ofSaved(String text) {
+    return (long) HEAP_PER_SAVED_CHAR * text.length() + toParse(text);
   }
 
   static long ofLists(ParsedQuery query) {

@@ -37,6 +37,7 @@ import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.Workers;
+import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
@@ -169,7 +170,15 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
                 censuses.add(census);
                 var _ =
                     new GatewayNode(
-                        node, clock, this, directories, this, census, new FreeKeys(), settings);
+                        node,
+                        clock,
+                        this,
+                        directories,
+                        this,
+                        _ -> DefinitionLibrary.EMPTY,
+                        census,
+                        new FreeKeys(),
+                        settings);
                 return () -> {};
               }));
     }

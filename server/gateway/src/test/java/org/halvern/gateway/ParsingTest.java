@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.language.ParsedQuery;
+import org.halvern.language.SavedTexts;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -72,6 +73,7 @@ class ParsingTest {
   private CompletableFuture<ParsedQuery> parse(long startNanos, Duration limit) {
     Deadline deadline = Deadline.after(limit);
     return CompletableFuture.supplyAsync(
-        () -> Parsing.parse(scheduler, "\"a\"", startNanos, deadline), Thread::startVirtualThread);
+        () -> Parsing.parse(scheduler, "\"a\"", SavedTexts.NONE, startNanos, deadline),
+        Thread::startVirtualThread);
   }
 }

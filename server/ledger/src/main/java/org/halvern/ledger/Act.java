@@ -14,6 +14,7 @@ public record Act(
     String who, String kind, String subject, List<String> options, List<String> sites) {
   public static final String QUERY = "query";
   public static final String VOCABULARY = "vocabulary";
+  public static final String DEFINITION = "save-definition";
   public static final String EXPORT = "export";
   public static final String BACKUP = "backup";
   public static final String SHARED_IDS = "shared-ids";

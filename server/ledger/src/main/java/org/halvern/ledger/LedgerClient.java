@@ -198,6 +198,11 @@ public final class LedgerClient implements AutoCloseable {
     return new RemoteBlurKeys(ledger);
   }
 
+  /** For gateways alone. */
+  public SavedDefinitions definitions() {
+    return new SavedDefinitions(ledger, audit);
+  }
+
   public Blobs blobs() {
     return new Blobs(ledger);
   }

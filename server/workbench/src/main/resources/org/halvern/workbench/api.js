@@ -68,7 +68,7 @@ export const token = {
  * @param {string} path
  * @param {Options} options
  */
-async function call(path, { body, signal, secret = token.get() }) {
+export async function call(path, { body, signal, secret = token.get() }) {
   const limit = Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS) + Number(body?.waitMs ?? 0);
   const hung = new AbortController();
   let timer = setTimeout(() => hung.abort(), limit + GRACE_MILLIS);

@@ -57,6 +57,17 @@ export class Editor {
     });
   }
 
+  /**
+   * Puts words in place of the selection, apart from what stands before it.
+   * @param {string} words
+   */
+  insert(words) {
+    const { state } = this.#view;
+    const { from } = state.selection.main;
+    const space = /[^\s(]/.test(state.sliceDoc(Math.max(0, from - 1), from)) ? " " : "";
+    this.#view.dispatch(state.replaceSelection(space + words));
+  }
+
   /** Whether the cursor follows "DEFINE name =". */
   get awaitsDefinition() {
     const { state } = this.#view;

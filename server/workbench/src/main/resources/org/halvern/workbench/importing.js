@@ -46,6 +46,15 @@ export class Importer {
     }
   }
 
+  /**
+   * @param {string} text
+   * @param {string} id
+   */
+  tellOfSave(text, id) {
+    this.noteKept(text);
+    this.#say(`Saved. Any query can use it as SAVED "${id}".`, "good");
+  }
+
   noteKept(text = this.#editor.text) {
     this.#kept = text;
   }

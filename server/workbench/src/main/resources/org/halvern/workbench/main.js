@@ -1,6 +1,7 @@
 // Joins the parts of the page.
 
 import { token } from "./api.js";
+import { Definitions } from "./definitions.js";
 import { button, byId, element } from "./dom.js";
 import { Drafts } from "./drafts.js";
 import { Editor } from "./editor.js";
@@ -10,6 +11,7 @@ import { Importer } from "./importing.js";
 import { forgetLinks, linkTo, readLink, showInAddressBar } from "./link.js";
 import { Meaning } from "./meaning.js";
 import { Runner } from "./runner.js";
+import { Saver } from "./saving.js";
 import { Session } from "./session.js";
 import { SiteHealth } from "./sites.js";
 
@@ -27,6 +29,8 @@ const meaning = new Meaning(editor);
 const importer = new Importer(editor);
 const drafts = new Drafts(editor);
 const past = new History(open);
+const definitions = new Definitions(editor, importer, (name) => saver.suggest(name));
+const saver = new Saver(editor, importer, () => definitions.refresh());
 const health = new SiteHealth();
 const session = new Session({
   signedIn(name) {
@@ -36,6 +40,7 @@ const session = new Session({
     if (draft && waiting) importer.replaceText(waiting.query);
     waiting ??= runner.unfinished;
     health.watch(session.has("status"));
+    definitions.allow(session.has("counts") || session.has("members"));
     meaning.refresh();
     runner.reset();
     editor.focus();
@@ -44,6 +49,7 @@ const session = new Session({
   rejected() {
     waiting ??= runner.unfinished;
     health.watch(false);
+    definitions.allow(false);
     meaning.refresh();
     past.hide();
     runner.reset("Your token has stopped working. Enter another to go on.");

@@ -106,6 +106,61 @@ paths:
                   tagValues: {$ref: "#/components/schemas/Texts", description: "What is written like a code, but only compared with a tag."}
                   query: {type: string, description: What an ATLAS definition becomes.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/definitions:
+    post:
+      operationId: saveDefinition
+      summary: Save a query as the next version of a name, unless the newest has this text.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              oneOf: [{required: [query]}, {required: [atlas]}]
+              properties:
+                name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$"}
+                query: {$ref: "#/components/schemas/QueryText"}
+                atlas: {type: object, description: It is saved as the query that it becomes.}
+      responses:
+        "200":
+          description: Queries can now use it as SAVED "NAME@VERSION".
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, version]
+                properties: {name: {type: string}, version: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listDefinitions
+      summary: List every version, in order of name and from the newest back.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      parameters:
+        - {name: search, in: query, description: "Words that must all be in the name, author or text.", schema: {type: string, maxLength: 200}}
+        - {name: brief, in: query, description: Leave out the texts., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The definitions.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Definition"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/definitions/{definition}:
+    get:
+      operationId: getDefinition
+      summary: Read one version. The 404 for a missing or unknown version names the newest.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      parameters: [{name: definition, in: path, required: true, schema: {type: string, examples: [diabetes@2]}}]
+      responses:
+        "200":
+          description: The definition.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/codes:
     get:
       operationId: searchCodes
@@ -978,6 +1033,15 @@ components:
         properties:
           label: {type: string}
           count: {$ref: "#/components/schemas/Count"}
+    Definition:
+      type: object
+      required: [name, version, who, time]
+      properties:
+        name: {type: string}
+        version: {type: integer}
+        query: {$ref: "#/components/schemas/QueryText", description: Absent from a brief list.}
+        who: {type: string, description: The name of the token that saved it.}
+        time: {type: string, format: date-time}
     QueryText:
       type: string
       examples: ['"RXNORM:83367" THEN WITHIN 90 DAYS "LOINC:1742-6" > 120']

@@ -114,3 +114,11 @@ export type Outline =
   | { kind: "Spanned"; pattern: Outline; limit: string }
   | { kind: "AnyOf"; branches: Outline[] }
   | { kind: "AllOf"; included: Outline[]; excluded: Outline[] };
+
+/** A saved definition, without its text. */
+export interface Definition {
+  name: string;
+  version: number;
+  who: string;
+  time: string;
+}

@@ -44,7 +44,15 @@ final class Access {
           READ_ARCHIVES ->
           caller.role() == Role.LEDGER;
       case NEWEST_SNAPSHOT, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB -> true;
-      case READ_DIRECTORY, READ_NAMES, SPEND_QUERY, REFUND_QUERY, NOTE_UNFINISHED, NOTE_FINISHED ->
+      case READ_DIRECTORY,
+          READ_NAMES,
+          SPEND_QUERY,
+          REFUND_QUERY,
+          NOTE_UNFINISHED,
+          NOTE_FINISHED,
+          SAVE_DEFINITION,
+          FIND_DEFINITIONS,
+          LIST_DEFINITIONS ->
           caller.role() == Role.GATEWAY;
       case WRITE_CHUNK, SET_VOCABULARY -> !site;
       case ADD_SITE, RETIRE_SITE, ACCEPT_LOSS, PIN, UNPIN, EXPIRE_OLDER_THAN_MILLIS, OVERVIEW ->
@@ -59,7 +67,8 @@ final class Access {
         && switch (caller.role()) {
           case LEDGER -> true;
           case GATEWAY ->
-              Set.of(Act.QUERY, Act.VOCABULARY, Act.SHARED_IDS).contains(entry.getAct())
+              Set.of(Act.QUERY, Act.VOCABULARY, Act.SHARED_IDS, Act.DEFINITION)
+                      .contains(entry.getAct())
                   && entry.getSitesCount() == 0;
           case SITE ->
               Set.of(Act.EXPORT, Act.BACKUP).contains(entry.getAct())

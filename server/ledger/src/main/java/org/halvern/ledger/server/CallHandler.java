@@ -28,6 +28,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final Replica replica;
   private final LedgerMachine machine;
   private final Reviewer reviewer;
+  private final WitnessQuorum witnesses;
   private final CommandQueue own;
 
   /**
@@ -36,7 +37,13 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final CommandQueue relayed;
 
   CallHandler(
-      String self, Replica replica, LedgerMachine machine, Reviewer reviewer, CommandQueue own) {
+      String self,
+      Replica replica,
+      LedgerMachine machine,
+      Reviewer reviewer,
+      WitnessQuorum witnesses,
+      CommandQueue own) {
+    this.witnesses = witnesses;
     this.reviewer = reviewer;
     this.self = self;
     this.replica = replica;
@@ -71,6 +78,10 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
         outcome.cancel(false);
         throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");
       }
+    }
+    if (reply.getResult().hasDefinition()) {
+      // A ledger that forgot this unnoticed would give its number to another text.
+      var _ = witnesses.tell(SiteWitness.TIMEOUT);
     }
     return reply.setLeader(leads ? self : replica.status().leaderNode().orElse("")).build();
   }

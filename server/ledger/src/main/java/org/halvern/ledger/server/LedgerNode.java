@@ -52,12 +52,12 @@ public final class LedgerNode {
     client.testify(
         () -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica::seating);
     Reviewer reviewer = new Reviewer(node, replica, machine, commands, continuity, client);
+    WitnessQuorum witnesses = new WitnessQuorum(node, machine);
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.CALL,
-            new CallHandler(node.self().name(), replica, machine, reviewer, commands));
+            new CallHandler(node.self().name(), replica, machine, reviewer, witnesses, commands));
 
-    WitnessQuorum witnesses = new WitnessQuorum(node, machine);
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
     new RebuildRoutes(node, replica, witness, witnesses, reviewer, client.audit(), scratch)

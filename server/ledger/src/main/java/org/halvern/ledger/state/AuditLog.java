@@ -6,9 +6,11 @@ import org.halvern.ledger.wire.ArchiveAudit;
 import org.halvern.ledger.wire.AuditArchive;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.AuditPage;
+import org.halvern.ledger.wire.Definition;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Result;
 import org.halvern.model.Refusal;
+import org.halvern.model.SavedDefinition;
 
 /** The audit trail. No command changes an entry, and only archiving removes the oldest. */
 final class AuditLog {
@@ -36,6 +38,10 @@ final class AuditLog {
     for (AuditEntry given : entries) {
       AuditEntry.Builder entry =
           given.toBuilder().setNumber(++count).setSnapshotId(result.getCut().getId());
+      if (result.hasDefinition()) {
+        Definition saved = result.getDefinition();
+        entry.setSubject(new SavedDefinition.Id(saved.getName(), saved.getVersion()).toString());
+      }
       if (entry.getSitesCount() == 0) {
         result.getCut().getVersionsList().forEach(version -> entry.addSites(version.getSite()));
       }

@@ -37,6 +37,10 @@ enum KeySpace {
   BLOBS('b'),
   /** Vocabulary version to blob id. */
   VOCABULARIES('v'),
+  /** Name, a zero, and the version's complement, to a {@code Definition} without its text. */
+  DEFINITIONS('f'),
+  /** The same to its text. */
+  DEFINITION_TEXTS('i'),
   /** Number to {@code AuditEntry}, until it is archived. */
   AUDIT('u'),
   /** The last number of an {@code AuditArchive} to it, kept for good. */

@@ -23,7 +23,16 @@ public final class LedgerDigest {
     try (Store store = new Store(checkpoint)) {
       for (KeySpace table : KeySpace.values()) {
         switch (table) {
-          case PAGES, NAMES, SNAPSHOTS, VOID_SNAPSHOTS, PINS, BLOBS, VOCABULARIES, TOKENS ->
+          case PAGES,
+              NAMES,
+              SNAPSHOTS,
+              VOID_SNAPSHOTS,
+              PINS,
+              BLOBS,
+              VOCABULARIES,
+              TOKENS,
+              DEFINITIONS,
+              DEFINITION_TEXTS ->
               add(store, table, value -> value, hasher);
           case SITES -> add(store, table, LedgerDigest::versionOf, hasher);
           case CORRECTIONS -> add(store, table, LedgerDigest::outcomeOf, hasher);

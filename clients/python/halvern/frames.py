@@ -77,3 +77,8 @@ def _counted(rows: list[dict[str, Any]], *labels: str) -> pd.DataFrame:
 
 def _number(count: int | str) -> int | None:
     return None if isinstance(count, str) else count
+
+
+def definitions(listed: list[dict[str, Any]]) -> pd.DataFrame:
+    rows = [each | {"time": pd.Timestamp(each["time"])} for each in listed]
+    return pd.DataFrame(rows, columns=["name", "version", "query", "who", "time"])

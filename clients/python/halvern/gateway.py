@@ -4,6 +4,7 @@ import json
 import os
 import ssl
 import time
+import uuid
 import warnings
 from collections import deque
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 from urllib.error import HTTPError
+from urllib.parse import quote
 from urllib.request import Request, urlopen
 
 import pandas as pd
@@ -85,6 +87,31 @@ class Gateway:
         _warn(counts.unmatched, counts.unmatched_tags, counts.notes)
         return counts
 
+    def save_definition(self, name: str, query: str | None = None, *, atlas: Atlas | None = None) -> str:
+        """Saves it for good, for all to read. Gives its name and version, which a query uses as SAVED "diabetes@2"."""
+        saved = self._call("/v1/definitions", _question(query, atlas, None) | {"name": name})
+        return f"{saved['name']}@{saved['version']}"
+
+    def definition(self, name_and_version: str) -> str:
+        """The text of a saved definition, such as "diabetes@2"."""
+        return str(self._call("/v1/definitions/" + quote(name_and_version or "@", safe="@"))["query"])
+
+    def definitions(self, search: str = "") -> pd.DataFrame:
+        """One row for each saved version whose name, author or text has all words of the search."""
+        return frames.definitions(self._call("/v1/definitions?search=" + quote(search, safe="")))
+
+    def _call(self, path: str, request: dict[str, Any] | None = None) -> Any:
+        """Tries each gateway once. The key makes the copies of a request count as one."""
+        key = {"Idempotency-Key": str(uuid.uuid4())}
+        patience = self._timeout + _SLACK_SECONDS
+        for url in self._urls[:-1]:
+            try:
+                return json.loads(self._send(url, path, request, patience, key))
+            except HalvernError as error:
+                if error.body.get("retry") == "never":
+                    raise
+        return json.loads(self._send(self._urls[-1], path, request, patience, key))
+
     def _ask(self, path: str, request: dict[str, Any], wait: float) -> bytes:
         """The first try does not wait, so that its snapshot is known here and outlasts a restart of the gateway."""
         deadline = time.monotonic() + wait
@@ -131,10 +158,15 @@ class Gateway:
         return context
 
     def _post(self, url: str, path: str, request: dict[str, Any]) -> bytes:
-        body = json.dumps(request | {"timeoutMs": round(self._timeout * 1000)}).encode()
-        call = Request(url + path, body, {"Content-Type": "application/json"})
-        call.add_unredirected_header("Authorization", "Bearer " + self._token)
         patience = request["waitMs"] / 1000 + self._timeout + _SLACK_SECONDS
+        return self._send(url, path, request | {"timeoutMs": round(self._timeout * 1000)}, patience, {})
+
+    def _send(
+        self, url: str, path: str, request: dict[str, Any] | None, patience: float, headers: dict[str, str]
+    ) -> bytes:
+        body = None if request is None else json.dumps(request).encode()
+        call = Request(url + path, body, headers | {"Content-Type": "application/json"})
+        call.add_unredirected_header("Authorization", "Bearer " + self._token)
         try:
             try:
                 with urlopen(call, timeout=patience, context=self._tls()) as response:

@@ -45,6 +45,19 @@ class AllSitesUp(unittest.TestCase):
             urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (declining.socket, away)]
             self.assertEqual(halvern.Gateway([*urls, os.environ["HALVERN_GATEWAY"]]).count(BLEEDS).count, 2)
 
+    def test_a_saved_definition_is_found_read_and_used(self):
+        text = BLEEDS + " -- pythön&co"
+        self.assertEqual(GATEWAY.save_definition("from-python", text), "from-python@1")
+        self.assertEqual(GATEWAY.definition("from-python@1"), text)
+        self.assertEqual(rows(GATEWAY.definitions("PYTHÖN&co drug")[["name", "version"]]), ["from-python 1"])
+        self.assertEqual(list(GATEWAY.definitions("nowhere")), ["name", "version", "query", "who", "time"])
+        self.assertEqual(GATEWAY.count('SAVED "from-python@1"').count, 2)
+        saved = GATEWAY.save_definition("atlas-from-python", atlas=ATLAS)
+        periods = GATEWAY.cohort(f'SAVED "{saved}"')
+        self.assertEqual(rows(periods), rows(GATEWAY.cohort(atlas=ATLAS)))
+        self.assertEqual(periods.attrs["definitions"], {saved: GATEWAY.definition(saved)})
+        self.assertRaisesRegex(halvern.HalvernError, "from-python@1", GATEWAY.definition, "from-python")
+
     def test_pseudonyms_stay_as_they_are(self):
         odd = ["007", "1e3", "=1+1", "y,é", "a\rb", "a\nb", "a\r\nb", "a%0Db"]
         self.assertCountEqual(GATEWAY.cohort('"odd"').patient, odd)

@@ -69,17 +69,22 @@ send_to_any <- function(gateway, send) {
 
 post <- function(gateway, url, path, request) {
   request$timeoutMs <- as.integer(1000 * gateway$timeout)
-  patience <- request$waitMs / 1000 + gateway$timeout + slack_seconds
+  exchange(gateway, url, path, request, patience = request$waitMs / 1000 + gateway$timeout + slack_seconds)
+}
+
+# A GET if there is no request.
+exchange <- function(gateway, url, path, request, patience, headers = character()) {
   reply <- tryCatch(
     {
-      response <- httr::POST(
+      response <- httr::VERB(
+        if (is.null(request)) "GET" else "POST",
         paste0(url, path),
-        httr::add_headers(Authorization = paste("Bearer", gateway$token)),
+        httr::add_headers(Authorization = paste("Bearer", gateway$token), .headers = headers),
         httr::content_type_json(),
         httr::config(cainfo = gateway$ca_file, low_speed_limit = 1, low_speed_time = ceiling(patience)),
         # A connection or session that is used again would not be checked against a newer list.
         httr::config(crlfile = revocations(gateway), forbid_reuse = TRUE, ssl_sessionid_cache = FALSE),
-        body = jsonlite::toJSON(request, auto_unbox = TRUE, null = "null", digits = I(17))
+        body = if (!is.null(request)) jsonlite::toJSON(request, auto_unbox = TRUE, null = "null", digits = I(17))
       )
       # A reply that is cut within its head looks whole, and empty.
       if (length(response$content) == 0) stop("its reply was cut off")

@@ -39,6 +39,17 @@ all_sites_up <- function(network) {
     "year 2020 1" %in% rows(counts$breakdown),
     identical(is.na(cohort(network, '"open" LASTING UNTIL ITS END')$end_time), TRUE)
   )
+
+  text <- paste(bleeds, "-- \u00e4rr&co")
+  stopifnot(
+    identical(save_definition(network, "from-r", text), "from-r@1"),
+    identical(definition(network, "from-r@1"), text),
+    identical(rows(definitions(network, "\u00e4rr&co drug")[c("name", "version")]), "from-r 1"),
+    !anyNA(definitions(network)$time), nrow(definitions(network, "nowhere")) == 0,
+    count_cohort(network, 'SAVED "from-r@1"')$count == 2,
+    identical(save_definition(network, "atlas-from-r", atlas = file), "atlas-from-r@1"),
+    identical(caught(definition(network, "from-r@2"))$code, "not_found")
+  )
 }
 
 c_locale <- function(network) {

@@ -21,10 +21,7 @@ class CorrectedByLastReleaseTest {
 
   @BeforeAll
   static void start() throws IOException {
-    CLUSTER.useFreshFolder(CorrectedByLastReleaseTest.class);
-    KeptFolder.unpack(Path.of("src/test/upgrades/0.2.0-corrected.zip"), CLUSTER.directory().root());
-    KeptFolder.giveFreePortsAndNewSecrets(CLUSTER);
-    CLUSTER.run("up").succeeded();
+    KeptFolder.start(CLUSTER, CorrectedByLastReleaseTest.class, "0.2.0-corrected.zip");
   }
 
   @AfterAll

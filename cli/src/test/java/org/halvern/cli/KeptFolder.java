@@ -81,6 +81,14 @@ final class KeptFolder {
     }
   }
 
+  /** Starts the cluster on an archive of {@code src/test/upgrades}. */
+  static void start(TestCluster cluster, Class<?> test, String archive) throws IOException {
+    cluster.useFreshFolder(test);
+    unpack(Path.of("src/test/upgrades", archive), cluster.directory().root());
+    giveFreePortsAndNewSecrets(cluster);
+    cluster.run("up").succeeded();
+  }
+
   static void unpack(Path archive, Path root) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), root, _ -> true);

@@ -21,10 +21,7 @@ class RereadCorrectionsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    CLUSTER.useFreshFolder(RereadCorrectionsTest.class);
-    KeptFolder.unpack(Path.of("src/test/upgrades/0.3.0-corrected.zip"), CLUSTER.directory().root());
-    KeptFolder.giveFreePortsAndNewSecrets(CLUSTER);
-    CLUSTER.run("up").succeeded();
+    KeptFolder.start(CLUSTER, RereadCorrectionsTest.class, "0.3.0-corrected.zip");
   }
 
   @AfterAll

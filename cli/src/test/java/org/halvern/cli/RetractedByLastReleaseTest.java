@@ -26,10 +26,7 @@ class RetractedByLastReleaseTest {
 
   @BeforeAll
   static void start() throws IOException {
-    CLUSTER.useFreshFolder(RetractedByLastReleaseTest.class);
-    KeptFolder.unpack(Path.of("src/test/upgrades/0.2.0-retracted.zip"), CLUSTER.directory().root());
-    KeptFolder.giveFreePortsAndNewSecrets(CLUSTER);
-    CLUSTER.run("up").succeeded();
+    KeptFolder.start(CLUSTER, RetractedByLastReleaseTest.class, "0.2.0-retracted.zip");
   }
 
   @AfterAll

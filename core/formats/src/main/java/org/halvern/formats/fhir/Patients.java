@@ -63,10 +63,10 @@ final class Patients {
   }
 
   static boolean isDead(JsonNode patient) {
-    // Some servers give the living a date from the year 3000 on.
+    // Some servers give the living a date from the year 3000 on. A day and month may come first.
     boolean hasDate = patient.hasNonNull("deceasedDateTime");
     return (hasDate
-            ? !text(patient.path("deceasedDateTime")).matches("[3-9]\\d{3}\\b.*")
+            ? !text(patient.path("deceasedDateTime")).matches("([^:]{0,14}\\b)?[3-9]\\d{3}\\b.*")
             : patient.has("_deceasedDateTime"))
         || patient.path("deceasedBoolean").asBoolean();
   }

@@ -69,6 +69,11 @@ public final class CellText {
     return plus > 0 && text.charAt(plus) == '+' && ROUNDED_ID.matcher(text).matches();
   }
 
+  /** Such as #REF!, which as an id would join many rows. */
+  static boolean isSpreadsheetError(String text) {
+    return text.startsWith("#") && text.matches("#(DIV/0|NULL|NUM|REF|VALUE)!|#NAME\\?");
+  }
+
   /** A header's cell as a column's name: " Person ID" is person_id. */
   static String columnName(String cell) {
     return Ascii.toLowerCase(PADDING.trimAndCollapseFrom(cell, '_'));

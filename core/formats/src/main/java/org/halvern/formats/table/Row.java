@@ -80,6 +80,9 @@ public abstract class Row {
     if (text.indexOf('\uFFFD') >= 0) {
       throw bad(column, column + " is not text; export the column as text or a whole number");
     }
+    if (CellText.isSpreadsheetError(text)) {
+      throw bad(column, column + " is a spreadsheet's error; mend the cell and export it again");
+    }
     if (WrittenIds.mayBeGrouped(text, notation.decimalMark())) {
       throw bad(
           column,

@@ -76,6 +76,14 @@ class MedsImportTest {
   }
 
   @Test
+  void aSpreadsheetsErrorIsNoPatient() throws IOException, SQLException {
+    ParquetFiles.write(
+        folder.resolve("data/0.parquet"),
+        "SELECT '#REF!' AS subject_id, DATE '2020-01-01' AS time, 'A' AS code");
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("a spreadsheet's error");
+  }
+
+  @Test
   void anIcebergTableIsRefused() throws IOException {
     Files.createDirectories(folder.resolve("data"));
     Files.createDirectories(folder.resolve("metadata"));

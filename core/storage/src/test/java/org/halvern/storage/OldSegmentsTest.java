@@ -35,6 +35,7 @@ final class OldSegmentsTest {
       Fixtures.load(store, 1, LOAD);
       List<Event> events = Fixtures.live(store, 1);
       assertThat(fingerprint(events)).isEqualTo(FINGERPRINT);
+      assertThat(store.head().state().segmentFiles()).allMatch(segment -> segment.isOutdated);
       RandomData data = dataLikeTheLoad(1);
       do {
         try (StoreView view = store.view(1, List.of())) {
@@ -43,6 +44,7 @@ final class OldSegmentsTest {
           }
         }
       } while (store.maintenance().compactOnce(Duration.ofDays(1)));
+      assertThat(store.head().state().segmentFiles()).noneMatch(segment -> segment.isOutdated);
     }
   }
 

@@ -11,6 +11,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
+import org.halvern.storage.compaction.Overlap;
+import org.halvern.storage.state.Layer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,6 +25,35 @@ final class SettledMergesTest {
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 6));
+  }
+
+  /** A merge would cut them again as it did, and so gain nothing. */
+  @Test
+  void segmentsThatTheHeapEndedWaitForMoreHeapAlsoAfterARestart(@TempDir Path folder) {
+    var spare = new AtomicLong(100_000);
+    var options = new StoreOptions(700, 20_000, 1 << 20, false).withMergeHeap(spare::get);
+    List<Event> events =
+        IntStream.range(0, 6000)
+            .mapToObj(n -> Fixtures.event("e" + n, 1, n % 500, "C" + n, n))
+            .toList();
+    try (EventStore store = EventStore.create(folder.resolve("work"), options)) {
+      Fixtures.apply(store, 1, events.subList(0, 3000));
+      store.maintenance().flush();
+      Fixtures.apply(store, 2, events.subList(3000, 6000));
+      store.compact();
+      store.checkpoint(folder.resolve("checkpoint"));
+    }
+    try (EventStore store =
+        EventStore.open(folder.resolve("work"), folder.resolve("checkpoint"), options)) {
+      List<Layer> segments = store.head().state().segments();
+      assertThat(segments).hasSizeGreaterThan(8).hasSameSizeAs(Overlap.groups(segments));
+      assertThat(store.maintenance().hasWork()).isFalse();
+
+      spare.set(Long.MAX_VALUE);
+      assertThat(store.maintenance().compactOnce(Duration.ofDays(1))).isTrue();
+      assertThat(store.head().state().segments()).hasSize(1);
+      assertThat(Fixtures.live(store, 2)).isEqualTo(ViewCheck.byId(events));
+    }
   }
 
   @ParameterizedTest

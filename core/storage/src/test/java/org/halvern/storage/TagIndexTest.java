@@ -25,6 +25,7 @@ import org.halvern.model.query.Selector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rows like OMOP's, and selectors like those of ATLAS's concept sets. */
@@ -86,14 +87,17 @@ class TagIndexTest {
     }
   }
 
-  @Test
-  void aScanOfOtherTagsStopsOnceCancelledAndLeavesNothingHalfDone() {
+  /** Forms have the first tag, rows' templates the second, and a column of values the third. */
+  @ParameterizedTest
+  @CsvSource({"range_high, 3, 2000", "care_site, 3, 8", "order, n03, 8"})
+  void aScanOfOtherTagsStopsOnceCancelledAndLeavesNothingHalfDone(
+      String key, String value, int fewestChecks) {
     var data = new RandomData(1, PATIENTS);
     List<Event> events = rows(12_000, 0, data.random);
-    Selector scan = new Selector.Tagged(ANY, "care_site", Set.of("3"));
+    Selector scan = new Selector.Tagged(ANY, key, Set.of(value));
     try (EventStore store = stored(events);
         StoreView view = store.view(2, List.of())) {
-      for (int allowed : List.of(0, 500, 2000)) {
+      for (int allowed : List.of(0, fewestChecks / 4, fewestChecks)) {
         var checks = new AtomicInteger();
         assertThatThrownBy(
                 () ->

@@ -87,8 +87,22 @@ public final class OffHeap implements AutoCloseable {
     region.copyTo(offset, target, 0, length);
   }
 
-  public void setBytesAt(int offset, byte[] bytes) {
-    region.copyFrom(bytes, offset);
+  public void setBytesAt(int offset, byte[] bytes, int length) {
+    region.copyFrom(bytes, length, offset);
+  }
+
+  int byteAt(int offset) {
+    return region.byteAt(offset);
+  }
+
+  public int getInt(int index) {
+    return region.getInt(index);
+  }
+
+  /** Sets an int, growing first if it lies past the end. */
+  public void putInt(int index, int value) {
+    reserve((index + 1L) * Integer.BYTES);
+    setIntAt(index * Integer.BYTES, value);
   }
 
   /** Sets a long, growing first if it lies past the end. */

@@ -37,13 +37,13 @@ public final class PackedColumnWriter implements AutoCloseable {
     out.endSection();
   }
 
-  /** The same bytes, for a column that is only held in memory. */
-  public Region copyTo(SegmentAllocator allocator) {
+  /** The same bytes, in memory. */
+  MemorySegment copyTo(SegmentAllocator allocator) {
     MemorySegment directory = finish();
     MemorySegment packed = packedWords();
     MemorySegment memory = allocator.allocate(packed.byteSize() + directory.byteSize(), Long.BYTES);
     memory.copyFrom(packed).asSlice(packed.byteSize()).copyFrom(directory);
-    return new Region(memory);
+    return memory;
   }
 
   private MemorySegment packedWords() {

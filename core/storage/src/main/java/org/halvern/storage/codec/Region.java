@@ -5,6 +5,7 @@ import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
  * Little-endian access to up to 2 GB outside the heap, checked for bounds and for use after it is
@@ -103,8 +104,13 @@ public final class Region implements BitFields {
     return buffer.asLongBuffer();
   }
 
-  void copyFrom(byte[] source, int offset) {
-    buffer.put(offset, source);
+  /** The region as a bitmap in the portable Roaring format. */
+  public ImmutableRoaringBitmap asBitmap() {
+    return new ImmutableRoaringBitmap(buffer);
+  }
+
+  void copyFrom(byte[] source, int length, int offset) {
+    buffer.put(offset, source, 0, length);
   }
 
   void setLongAt(int offset, long value) {

@@ -66,15 +66,16 @@ public final class SectionReader {
     return new Region(nextInMemory());
   }
 
+  /** A copy that lasts only as long as the caller's arena. */
+  public Region next(Arena brief) {
+    long bytes = nextBytes();
+    return new Region(copy(advance(), HugePages.allocate(brief, bytes)));
+  }
+
   /** The next section, a {@link PackedColumn} of numbers less than 2^56 apart, repacked. */
   public FlatColumn nextFlattened(long origin, long step) {
     try (Arena brief = Arena.ofConfined()) {
-      long bytes = nextBytes();
-      return FlatColumn.of(
-          new PackedColumn(new Region(copy(advance(), HugePages.allocate(brief, bytes)))),
-          origin,
-          step,
-          allocator());
+      return FlatColumn.of(new PackedColumn(next(brief)), origin, step, allocator());
     }
   }
 

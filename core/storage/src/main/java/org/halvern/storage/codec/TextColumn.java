@@ -23,8 +23,12 @@ public final class TextColumn {
   private final int size;
 
   public TextColumn(SectionReader sections) {
-    starts = sections.next();
-    bytes = sections.next();
+    this(sections.next(), sections.next());
+  }
+
+  public TextColumn(Region starts, Region bytes) {
+    this.starts = starts;
+    this.bytes = bytes;
     size = starts.size() / Integer.BYTES - 1;
   }
 
@@ -84,16 +88,6 @@ public final class TextColumn {
       }
     }
     return low;
-  }
-
-  public boolean startsWith(int index, byte[] prefix) {
-    int start = start(index);
-    int at = 0;
-    for (int shared = Math.min(prefix.length, start(index + 1) - start);
-        at < shared && bytes.byteAt(start + at) == (prefix[at] & 0xFF); ) {
-      at++;
-    }
-    return at == prefix.length;
   }
 
   /** Compares a text with a key, by their bytes. */

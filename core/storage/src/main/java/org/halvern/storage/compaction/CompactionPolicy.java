@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.storage.codec.Bitsets;
@@ -40,9 +42,11 @@ public final class CompactionPolicy {
   private static final long ROWS_MERGED_PER_SECOND = 2_000_000;
 
   private final int segmentRows;
+  private final LongSupplier spareHeap;
 
-  CompactionPolicy(int segmentRows) {
+  CompactionPolicy(int segmentRows, LongSupplier spareHeap) {
     this.segmentRows = segmentRows;
+    this.spareHeap = spareHeap;
   }
 
   public static long rowsOf(Collection<Layer> layers) {
@@ -53,10 +57,40 @@ public final class CompactionPolicy {
   Optional<List<Layer>> next(List<Layer> segments, Duration idleTime) {
     List<Layer> base = Overlap.base(segments);
     boolean idle = idleTime.compareTo(SHORT_IDLE_TIME) >= 0;
-    return fullTier(Overlap.without(segments, base))
-        .or(() -> smallNeighbours(base))
+    ToIntFunction<Layer> size = sizes();
+    return fullTier(Overlap.without(segments, base), size)
+        .or(() -> smallNeighbours(base, size))
         .or(() -> idle ? overlapping(segments, idleTime) : Optional.empty())
-        .or(() -> mostKilled(segments, idle).map(List::of));
+        .or(() -> mostKilled(segments, idle).map(List::of))
+        .or(() -> idle ? outdated(segments) : Optional.empty());
+  }
+
+  /**
+   * A segment's rows. But one that was ended for want of room counts as full, since a merge would
+   * cut it again, until there is twice the heap.
+   */
+  private ToIntFunction<Layer> sizes() {
+    long heap = Rewrite.usableHeap(spareHeap);
+    return layer -> heap < 2 * layer.segment().heapLimit ? segmentRows : layer.rows();
+  }
+
+  /** A segment of an earlier release, with the like neighbours that fit into one. */
+  private Optional<List<Layer>> outdated(List<Layer> segments) {
+    for (List<Layer> level : Overlap.levels(segments)) {
+      List<Layer> job = new ArrayList<>();
+      for (Layer layer : level) {
+        if (layer.segment().isOutdated
+            && (job.isEmpty() || rowsOf(job) + layer.rows() <= segmentRows)) {
+          job.add(layer);
+        } else if (!job.isEmpty()) {
+          break;
+        }
+      }
+      if (!job.isEmpty()) {
+        return Optional.of(job);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Segments that would shrink enough, now that old versions have expired. */
@@ -85,17 +119,17 @@ public final class CompactionPolicy {
   }
 
   /** Small neighbours of the base are joined, unless one is so large that little would be won. */
-  private Optional<List<Layer>> smallNeighbours(List<Layer> base) {
+  private Optional<List<Layer>> smallNeighbours(List<Layer> base, ToIntFunction<Layer> size) {
     for (int first = 0; first < base.size(); first++) {
       long rows = 0;
       long largest = 0;
       int end = first;
-      for (; end < base.size() && rows + base.get(end).rows() <= segmentRows; end++) {
-        rows += base.get(end).rows();
+      for (; end < base.size() && rows + size.applyAsInt(base.get(end)) <= segmentRows; end++) {
+        rows += size.applyAsInt(base.get(end));
         largest = Math.max(largest, base.get(end).rows());
       }
       List<Layer> run = base.subList(first, end);
-      if (run.size() >= SEGMENTS_PER_TIER && 2 * largest <= rows && !areSiblings(run)) {
+      if (run.size() >= SEGMENTS_PER_TIER && 2 * largest <= rows) {
         return Optional.of(run);
       }
     }
@@ -107,15 +141,15 @@ public final class CompactionPolicy {
    * Small segments of the base are left out: merged with distant ones, they would overlap all
    * between.
    */
-  private Optional<List<Layer>> fullTier(List<Layer> segments) {
+  private Optional<List<Layer>> fullTier(List<Layer> segments, ToIntFunction<Layer> size) {
     return segments.stream()
-        .filter(layer -> layer.rows() < segmentRows / 2)
+        .filter(layer -> size.applyAsInt(layer) < segmentRows / 2)
         .collect(
             Collectors.groupingBy(
                 layer -> Bitsets.widthOf(layer.rows()) / 2, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .filter(tier -> tier.size() >= SEGMENTS_PER_TIER && !areSiblings(tier))
+        .filter(tier -> tier.size() >= SEGMENTS_PER_TIER)
         .findFirst();
   }
 
@@ -126,7 +160,7 @@ public final class CompactionPolicy {
   private Optional<List<Layer>> overlapping(List<Layer> segments, Duration idleTime) {
     long mostRows = idleTime.minus(SHORT_IDLE_TIME).toSeconds() * ROWS_MERGED_PER_SECOND;
     return Overlap.groups(segments).stream()
-        .filter(group -> rowsOf(group) >= 2 * rowsOf(Overlap.base(group)) && !areSiblings(group))
+        .filter(group -> rowsOf(group) >= 2 * rowsOf(Overlap.base(group)))
         .findFirst()
         .or(() -> heavyStray(Overlap.levels(segments), mostRows + ROWS_MERGED_PER_SECOND));
   }
@@ -142,7 +176,7 @@ public final class CompactionPolicy {
         List<Layer> under = Overlap.under(stray, levels.get(lower));
         if (!under.isEmpty() && rowsOf(under) <= ratio * stray.rows()) {
           List<Layer> job = Stream.concat(Stream.of(stray), under.stream()).toList();
-          if (rowsOf(job) <= mostRows && !areSiblings(job)) {
+          if (rowsOf(job) <= mostRows) {
             return Optional.of(job);
           }
         }
@@ -171,10 +205,5 @@ public final class CompactionPolicy {
       count += retention.isFinal(folded.number(kill), 0) ? 1 : 0;
     }
     return count;
-  }
-
-  private static boolean areSiblings(List<Layer> group) {
-    return group.stream()
-        .allMatch(l -> l.segment().siblings == group.getFirst().segment().siblings);
   }
 }

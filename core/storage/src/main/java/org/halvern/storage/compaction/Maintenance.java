@@ -60,7 +60,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     this.folder = folder;
     this.idGroups = idGroups;
     segmentRows = options.segmentRows();
-    policy = new CompactionPolicy(segmentRows);
+    policy = new CompactionPolicy(segmentRows, options.mergeHeapBytes());
     compactor =
         new Compactor(
             head,

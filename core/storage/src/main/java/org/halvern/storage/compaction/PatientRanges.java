@@ -1,6 +1,7 @@
 package org.halvern.storage.compaction;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.halvern.storage.segment.Moments;
 import org.halvern.storage.segment.Segment;
@@ -12,25 +13,31 @@ public final class PatientRanges {
 
   /** The first patient of each range, and then the end of the last. No patient is split. */
   public static int[] cut(List<Layer> layers, long segmentRows) {
+    return cut(layers, 0, Integer.MAX_VALUE, segmentRows);
+  }
+
+  /** The same for the patients in [from, to), of whom some has a row. */
+  static int[] cut(List<Layer> layers, int from, int to, long segmentRows) {
     List<Segment> segments = layers.stream().map(Layer::segment).toList();
-    int first = segments.stream().mapToInt(s -> s.moments.firstPatient).min().orElseThrow();
-    int last = segments.stream().mapToInt(s -> s.moments.lastPatient).max().orElseThrow();
+    int first = Math.max(from, segments.stream().mapToInt(s -> s.firstPatient).min().orElseThrow());
+    int last = Math.min(to - 1, segments.stream().mapToInt(s -> s.lastPatient).max().orElseThrow());
     int[] rowsOfPatient = new int[last - first + 1];
-    long total = 0;
     for (Segment segment : segments) {
       Moments moments = segment.moments;
-      for (int slot = moments.slotAtOrAfter(first); slot < moments.slots; slot++) {
+      int end = moments.slotAtOrAfter(last + 1);
+      for (int slot = moments.slotAtOrAfter(first); slot < end; slot++) {
         rowsOfPatient[moments.patientOf(slot) - first] += moments.rowsOf(slot);
       }
-      total += segment.rows;
     }
+    long total = Arrays.stream(rowsOfPatient).asLongStream().sum();
     // A little more than a segment's worth makes one large segment, not two of half the size.
     long ranges = Math.max(1, Math.ceilDiv(total - segmentRows / 8, segmentRows));
     long share = Math.ceilDiv(total, ranges);
     IntArrayList cuts = IntArrayList.from(first);
     long rows = 0;
     for (int i = 0; i < rowsOfPatient.length; i++) {
-      if (rows >= share || (rows > 0 && rows + rowsOfPatient[i] > segmentRows + segmentRows / 4)) {
+      boolean isFull = rows >= share || rows + rowsOfPatient[i] > segmentRows + segmentRows / 4;
+      if (isFull && rows > 0 && rowsOfPatient[i] > 0) {
         cuts.add(first + i);
         rows = 0;
       }

@@ -12,12 +12,12 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.halvern.model.Background;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.segment.RowBuffer;
 import org.halvern.storage.segment.RowReader;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.segment.SegmentWriter;
-import org.halvern.storage.state.Content;
 import org.halvern.storage.state.Kills;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Retention;
@@ -32,12 +32,6 @@ import org.halvern.storage.state.Tail;
 public final class Rewrite implements AutoCloseable {
   private static final int ROWS_BETWEEN_HEAP_CHECKS = 256;
 
-  /**
-   * The {@link Segment#siblings} of all rewrites that ran out of heap or room. Merged with each
-   * other, their outputs would be split again, for ever. No serial has this value.
-   */
-  private static final long SPLIT_EARLY = -1;
-
   private final List<Layer> inputs;
   private final Retention retention;
   private final Path folder;
@@ -48,7 +42,10 @@ public final class Rewrite implements AutoCloseable {
   private final LongArrayList rowKills = new LongArrayList();
   private final LongConsumer addRowKill = rowKills::add;
   private long newestStamp;
-  private boolean splitEarly;
+
+  /** The {@link Segment#heapLimit} that {@link #isFull} last found. */
+  private long heapLimitReached;
+
   private LongSupplier mostHeapBytes = () -> Long.MAX_VALUE;
 
   /** The inputs are all segments, pinned by the caller, or all tails that have rows. */
@@ -80,58 +77,103 @@ public final class Rewrite implements AutoCloseable {
         rowKills.elementsCount = 0;
         layer.kills().forEachOf(number, addRowKill);
         if (isKept(row.born)) {
-          keep(row.id.getBytes(UTF_8), row.revision, row.born, row.patient, row.content());
+          rows.add(
+              row.id.getBytes(UTF_8),
+              row.revision,
+              retention.simplify(row.born),
+              standingKills(),
+              row.patient,
+              row.content());
+          if (isFull()) {
+            writeSegment(heapLimitReached);
+          }
         }
       }
     }
-    writeSegment();
+    writeSegment(0);
   }
 
   /** No output crosses one of the cuts, which are increasing patients that enclose all others. */
   public void copySegments(int... cuts) {
     newestStamp = inputs.stream().mapToLong(l -> l.segment().newestStamp()).max().orElseThrow();
+    copyRanges(cuts, 0);
+  }
+
+  /**
+   * A range that does not fit one segment is cut and begun again. Ending a segment in the middle of
+   * it would leave outputs that overlap, and so ask for the next merge.
+   */
+  private void copyRanges(int[] cuts, long heapLimit) {
     for (int range = 0; range + 1 < cuts.length; range++) {
-      for (Layer layer : inputs) {
-        copyRange(layer, cuts[range], cuts[range + 1]);
+      var patients = new Range(cuts[range], cuts[range + 1]);
+      if (inputs.stream().allMatch(patients::copyFrom)) {
+        writeSegment(Math.max(heapLimit, patients.heapLimit));
+      } else {
+        rows.clear();
+        copyRanges(patients.finerCuts, patients.heapLimit);
       }
-      writeSegment();
     }
   }
 
-  private void copyRange(Layer layer, int fromPatient, int toPatient) {
-    if (cancelled.getAsBoolean()) {
-      throw new CancellationException();
+  /** The patients of one output. */
+  private final class Range {
+    private final int fromPatient;
+    private final int toPatient;
+    private int[] finerCuts = {};
+    private long heapLimit;
+
+    Range(int fromPatient, int toPatient) {
+      this.fromPatient = fromPatient;
+      this.toPatient = toPatient;
     }
-    Segment segment = layer.segment();
-    int fromMoment = segment.moments.firstOf(segment.moments.slotAtOrAfter(fromPatient));
-    int toMoment = segment.moments.firstOf(segment.moments.slotAtOrAfter(toPatient));
-    if (fromMoment == toMoment) {
-      return;
+
+    /** False if it has given up for {@link #finerCuts}. */
+    boolean copyFrom(Layer layer) {
+      if (cancelled.getAsBoolean()) {
+        throw new CancellationException();
+      }
+      Segment segment = layer.segment();
+      int fromMoment = segment.moments.firstOf(segment.moments.slotAtOrAfter(fromPatient));
+      int toMoment = segment.moments.firstOf(segment.moments.slotAtOrAfter(toPatient));
+      if (fromMoment == toMoment) {
+        return true;
+      }
+      RowReader reader = RowReader.forManyRows(segment);
+      for (int series = 0; series < segment.series.size(); series++) {
+        int end = segment.series.firstRow(series + 1);
+        int row = segment.postings.lowerBound(segment.series.firstRow(series), end, fromMoment);
+        for (int to = segment.postings.lowerBound(row, end, toMoment); row < to; row++) {
+          if (copyIfKept(layer, reader, row) && isFull() && !makeRoom()) {
+            return false;
+          }
+        }
+      }
+      return true;
     }
-    RowReader reader = RowReader.forManyRows(segment);
-    for (int series = 0; series < segment.series.size(); series++) {
-      int end = segment.series.firstRow(series + 1);
-      int from = segment.postings.lowerBound(segment.series.firstRow(series), end, fromMoment);
-      copyRows(layer, reader, from, segment.postings.lowerBound(from, end, toMoment));
+
+    /** Only one patient's rows are spread over several segments. */
+    private boolean makeRoom() {
+      heapLimit = heapLimitReached;
+      finerCuts =
+          PatientRanges.cut(inputs, fromPatient, toPatient, Math.ceilDiv(3L * rows.size(), 4));
+      if (finerCuts.length > 2) {
+        return false;
+      }
+      writeSegment(heapLimit);
+      return true;
     }
   }
 
-  private void copyRows(Layer layer, RowReader reader, int from, int to) {
-    Segment segment = layer.segment();
-    for (int row = from; row < to; row++) {
-      rowKills.elementsCount = 0;
-      segment.foldedKills.stamps.forEachOf(row, addRowKill);
-      layer.kills().forEachOf(row, addRowKill);
-      long born = segment.born(row);
-      if (isKept(born)) {
-        keep(
-            segment.ids.get(row),
-            segment.revision(row),
-            born,
-            segment.patient(row),
-            reader.content(row));
-      }
+  private boolean copyIfKept(Layer layer, RowReader reader, int row) {
+    rowKills.elementsCount = 0;
+    layer.segment().foldedKills.stamps.forEachOf(row, addRowKill);
+    layer.kills().forEachOf(row, addRowKill);
+    long born = layer.segment().born(row);
+    if (!isKept(born)) {
+      return false;
     }
+    reader.copyTo(rows, row, retention.simplify(born), standingKills());
+    return true;
   }
 
   private boolean isKept(long born) {
@@ -143,30 +185,37 @@ public final class Rewrite implements AutoCloseable {
     return !retention.withdrawn().contains(born);
   }
 
-  private void keep(byte[] id, long revision, long born, int patient, Content content) {
+  private LongArrayList standingKills() {
     if (!rowKills.isEmpty()) {
       rowKills.removeAll((LongPredicate) retention.withdrawn()::contains);
     }
-    rows.add(id, revision, retention.simplify(born), rowKills, patient, content);
-    boolean early = rows.isOutOfRoom() || takesTooMuchHeap();
-    splitEarly |= early;
-    if (early || rows.size() >= largestOutput()) {
-      writeSegment();
-    }
+    return rowKills;
   }
 
-  private boolean takesTooMuchHeap() {
-    return rows.size() % ROWS_BETWEEN_HEAP_CHECKS == 0
-        && rows.heapBytes() > mostHeapBytes.getAsLong();
+  /** Asked after each row. */
+  private boolean isFull() {
+    boolean isOutOfRoom = rows.isOutOfRoom();
+    if (rows.size() % ROWS_BETWEEN_HEAP_CHECKS == 0) {
+      Background.giveWay();
+      isOutOfRoom |= rows.heapBytes() > mostHeapBytes.getAsLong();
+    }
+    heapLimitReached = isOutOfRoom ? usableHeap(mostHeapBytes) : 0;
+    return isOutOfRoom || rows.size() >= largestOutput();
+  }
+
+  /** What one output may take of the heap that is spare now. */
+  static long usableHeap(LongSupplier spare) {
+    return Math.clamp(spare.getAsLong(), 1, RowBuffer.MAX_DICTIONARY_BYTES);
   }
 
   private int largestOutput() {
     return segmentRows + segmentRows / 4;
   }
 
-  private void writeSegment() {
+  private void writeSegment(long heapLimit) {
     if (rows.size() > 0) {
-      FileRef file = SegmentWriter.write(rows, newestStamp, retention.withdrawn(), folder);
+      FileRef file =
+          SegmentWriter.write(rows, newestStamp, retention.withdrawn(), heapLimit, folder);
       outputs.add(Segment.openFresh(folder, file, true));
       rows.clear();
     }
@@ -180,9 +229,7 @@ public final class Rewrite implements AutoCloseable {
   /** Makes the {@link Swap}, unless that gives up, and returns the segments that it added. */
   public List<Segment> install(StoreHead head) {
     List<Segment> installed = List.copyOf(outputs);
-    for (Segment segment : installed) {
-      segment.siblings = splitEarly ? SPLIT_EARLY : installed.getFirst().serial;
-    }
+
     var swap = new Swap(inputs, installed, retention);
     List<Layer> replaced;
     synchronized (head) {

@@ -16,7 +16,7 @@ import org.halvern.storage.codec.SealedFile.Format;
 
 /** The kinds of file that the store writes, and how they are named, shared and checked. */
 public final class StoreFiles {
-  public static final Format SEGMENT = new Format(1, 3, 1);
+  public static final Format SEGMENT = new Format(1, 4, 1);
   public static final Format PATIENTS = new Format(2, 1);
   public static final Format CHECKPOINT_MANIFEST = new Format(3, 2);
   public static final Format BULK_MANIFEST = new Format(4, 2, 1);

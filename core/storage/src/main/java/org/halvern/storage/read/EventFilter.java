@@ -1,6 +1,5 @@
 package org.halvern.storage.read;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.halvern.model.query.Comparison;
@@ -9,6 +8,7 @@ import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
 import org.halvern.storage.codec.ValueColumn;
 import org.halvern.storage.segment.ConceptTags;
+import org.halvern.storage.segment.TagIndex;
 
 /**
  * What a selector asks of an event besides its code. Build filters with the static methods. Rows
@@ -50,6 +50,9 @@ public sealed interface EventFilter {
   /** The row passes the resolved filter at the place of its form in the list of its series. */
   record ByForm(List<EventFilter> filters) implements EventFilter {}
 
+  /** The row's own tags pass a test. It is resolved. */
+  record ByRowTags(InSets sets) implements EventFilter {}
+
   /** The row's local date is so many days from its UTC date. It is resolved. */
   record Shifted(int days) implements EventFilter {}
 
@@ -72,8 +75,8 @@ public sealed interface EventFilter {
     /** Its number among the {@link ConceptTags}. */
     final int conceptKey;
 
-    /** Sorted. Only a concept's tag has any. */
-    final int[] hashes;
+    /** The concepts' ids among the values, if the key is a concept's. */
+    final long[] ids;
 
     private final int hash;
 
@@ -81,23 +84,8 @@ public sealed interface EventFilter {
       this.key = key;
       this.values = values;
       conceptKey = ConceptTags.numberOf(key);
-      hashes =
-          conceptKey == ConceptTags.NONE
-              ? new int[0]
-              : values.stream()
-                  .mapToInt(one -> ConceptTags.hash(conceptKey, one))
-                  .sorted()
-                  .toArray();
+      ids = conceptKey == ConceptTags.NONE ? new long[0] : TagIndex.idsIn(values);
       hash = 31 * key.hashCode() + values.hashCode();
-    }
-
-    boolean mayBeAmong(int[] conceptHashes) {
-      for (int one : conceptHashes) {
-        if (Arrays.binarySearch(hashes, one) >= 0) {
-          return true;
-        }
-      }
-      return false;
     }
 
     @Override

@@ -136,6 +136,7 @@ public final class SegmentView {
       case EventFilter.Not(var rejected) -> lanes & ~passing(rejected, block, lanes);
       case EventFilter.Period period -> during(period, block, lanes);
       case EventFilter.ByForm(var filters) -> passingByForm(filters, block, lanes);
+      case EventFilter.ByRowTags(InSets sets) -> sets.passing(segment, block, lanes);
       case EventFilter.Shifted(int days) ->
           lanes & Objects.requireNonNull(segment.details).lanesShifted(block, days);
       case EventFilter.Constant constant -> constant == EventFilter.Constant.ALL ? lanes : 0;

@@ -1,17 +1,22 @@
 package org.halvern.storage.read;
 
-import java.util.BitSet;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.halvern.model.Cancellation;
+import org.halvern.storage.segment.DetailColumns;
 import org.halvern.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
  * Finds the series of a segment in which a selector may accept rows, by their codes or by their
  * tags, and resolves its filters for them. For one thread.
  */
 final class SeriesFinder {
-  /** Fewer series or ranges than this are not worth a look in the index. */
+  /** Fewer ranges than this are not worth a look in the index. */
   private static final int FEW = 16;
 
   private static final int MOST_REMEMBERED = 1024;
@@ -19,27 +24,44 @@ final class SeriesFinder {
   /**
    * @param forAll resolved, if one serves every series
    */
-  private record Resolution(@Nullable EventFilter forAll, @Nullable FormFilters byForm) {}
-
-  private static final Resolution EVERY_ROW = new Resolution(EventFilter.Constant.ALL, null);
+  private record Resolution(@Nullable EventFilter forAll, IntFunction<EventFilter> forSeries) {}
 
   private final Segment segment;
   private final CodeFilter.SeriesSink sink;
-  private final TagSieve sieve;
+
+  // Null if the segment has no details.
+  private final @Nullable TagTests tests;
+  private final @Nullable TagSieve sieve;
+
   private final IdentityHashMap<EventFilter, Resolution> resolutions = new IdentityHashMap<>(2);
 
   /** The sink is given resolved filters, in the order of the series. */
   SeriesFinder(Segment segment, CodeFilter.SeriesSink sink) {
     this.segment = segment;
     this.sink = sink;
-    sieve = new TagSieve(segment);
+    DetailColumns details = segment.details;
+    if (details == null) {
+      tests = null;
+      sieve = null;
+    } else {
+      tests = new TagTests(details);
+      sieve = new TagSieve(details, segment.series.size(), tests);
+    }
+  }
+
+  /** What the filters of rows' tags that it has made may come to. */
+  int heapBytes() {
+    return tests == null ? 0 : tests.heapBytes();
   }
 
   void find(CodeFilter selector) {
     Cancellation.check();
     int ranges = selector.ranges.length;
-    BitSet some = selector.isFiltered && ranges > FEW ? sieve.candidates(selector.distinct) : null;
-    if (some != null && some.cardinality() < ranges) {
+    ImmutableRoaringBitmap some =
+        sieve != null && selector.isFiltered && ranges > FEW
+            ? sieve.candidates(selector.distinct)
+            : null;
+    if (some != null && some.getCardinality() < ranges) {
       some.stream()
           .forEach(
               series ->
@@ -50,21 +72,54 @@ final class SeriesFinder {
   }
 
   private void take(int first, int end, EventFilter filter) {
-    Resolution resolution = filter == EventFilter.Constant.ALL ? EVERY_ROW : resolutionOf(filter);
-    if (resolution.forAll != null) {
-      sink.accept(first, end, resolution.forAll);
-    } else if (resolution.byForm != null) {
-      BitSet some = end - first > FEW ? sieve.candidates(filter) : null;
-      for (int series = next(some, first); series < end; series = next(some, series + 1)) {
-        Cancellation.check();
-        sink.accept(series, series + 1, resolution.byForm.forSeries(series));
-      }
+    EventFilter forAll =
+        filter instanceof EventFilter.Constant ? filter : resolutionOf(filter).forAll;
+    if (forAll != null) {
+      sink.accept(first, end, forAll);
+    } else if (sieve == null) {
+      IntStream.range(first, end).forEach(series -> takeOne(series, filter));
+    } else {
+      takeParts(first, end, sieve.partsOf(filter));
     }
   }
 
-  private static int next(@Nullable BitSet some, int from) {
-    int next = some == null ? from : some.nextSetBit(from);
-    return next < 0 ? Integer.MAX_VALUE : next;
+  private void takeParts(int first, int end, List<TagSieve.Part> parts) {
+    var cursors = new PeekableIntIterator[parts.size()];
+    for (int part = 0; part < cursors.length; part++) {
+      cursors[part] = parts.get(part).series().getIntIterator();
+      cursors[part].advanceIfNeeded(first);
+    }
+    for (int part = lowestBelow(end, cursors); part >= 0; part = lowestBelow(end, cursors)) {
+      takeOne(cursors[part].next(), parts.get(part).rest());
+    }
+  }
+
+  /** The cursor whose next series is the lowest, or -1 if none is below the end. */
+  private static int lowestBelow(int end, PeekableIntIterator[] cursors) {
+    int found = -1;
+    for (int at = 0, lowest = end; at < cursors.length; at++) {
+      if (cursors[at].hasNext() && cursors[at].peekNext() < lowest) {
+        lowest = cursors[at].peekNext();
+        found = at;
+      }
+    }
+    return found;
+  }
+
+  private void takeOne(int series, EventFilter rest) {
+    if (rest == EventFilter.Constant.ALL) {
+      sink.accept(series, series + 1, rest);
+    } else {
+      Cancellation.check();
+      sink.accept(series, series + 1, resolutionOf(rest).forSeries.apply(series));
+    }
+  }
+
+  private IntFunction<EventFilter> bySeries(EventFilter filter) {
+    DetailColumns details = segment.details;
+    return details == null || tests == null
+        ? series -> FilterResolver.withoutDetails(filter, segment.series.unit(series))
+        : new FormFilters(filter, segment.series, details, tests)::forSeries;
   }
 
   private Resolution resolutionOf(EventFilter filter) {
@@ -74,8 +129,8 @@ final class SeriesFinder {
       if (resolutions.size() == MOST_REMEMBERED) {
         resolutions.clear();
       }
-      EventFilter forAll = FilterResolver.forSegment(filter, segment);
-      known = new Resolution(forAll, forAll == null ? new FormFilters(filter, segment) : null);
+      EventFilter forAll = FilterResolver.forSegment(filter, segment, tests);
+      known = new Resolution(forAll, forAll == null ? bySeries(filter) : _ -> forAll);
       resolutions.put(filter, known);
     }
     return known;

@@ -1,14 +1,12 @@
 package org.halvern.storage.segment;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.halvern.model.AsWritten;
 import org.halvern.model.NewerTags;
 import org.halvern.model.RepeatedTags;
-import org.halvern.storage.codec.TextLookup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tags that say which concept a row is of, and where it stood. They nearly follow from its
@@ -18,6 +16,7 @@ import org.halvern.storage.codec.TextLookup;
 public final class ConceptTags {
   public static final int NONE = -1;
 
+  /** Segments store an index for each, in this order. */
   static final List<String> KEYS =
       List.of(
           AsWritten.TABLE,
@@ -27,7 +26,12 @@ public final class ConceptTags {
           NewerTags.SOURCE_ID,
           "source");
 
-  private static final int VALUE_BITS = 28;
+  /** Those that {@link AsWritten#isAmended} reads. Segments store which series it holds for. */
+  public static final List<String> AMENDING =
+      List.of(AsWritten.DATE, AsWritten.END, AsWritten.DAYS_SUPPLY);
+
+  private static final Set<String> NOT_INDEXED =
+      Set.of("standard", "unit", "unit_id", "range_low", "range_high", AsWritten.VALUE);
 
   private ConceptTags() {}
 
@@ -46,22 +50,23 @@ public final class ConceptTags {
     return NONE;
   }
 
-  /** It is not negative, and those of one key sort together. */
-  public static int hash(int key, String value) {
-    return key << VALUE_BITS
-        | (int) (TextLookup.hash(value.getBytes(UTF_8)) >>> (Long.SIZE - VALUE_BITS));
+  /** Whether a stored key's value is kept for each form of a series, and not for each row. */
+  static boolean followsCode(String key) {
+    return NOT_INDEXED.contains(key) || numberOfStored(key) != NONE;
   }
 
-  /** Of those among a row's tags. */
-  public static int[] hashes(Map<String, String> tags) {
-    IntStream.Builder hashes = IntStream.builder();
-    tags.forEach(
-        (stored, value) -> {
-          int key = numberOfStored(stored);
-          if (key != NONE) {
-            hashes.add(hash(key, value));
-          }
-        });
-    return hashes.build().toArray();
+  /** The value of each key, or null for none. It is empty if some key has further values. */
+  public static @Nullable String[] valuesIn(Map<String, String> tags) {
+    @Nullable String[] values = new String[KEYS.size()];
+    for (Map.Entry<String, String> tag : tags.entrySet()) {
+      int key = numberOfStored(tag.getKey());
+      if (key != NONE) {
+        if (!tag.getKey().equals(KEYS.get(key))) {
+          return new String[0];
+        }
+        values[key] = tag.getValue();
+      }
+    }
+    return values;
   }
 }

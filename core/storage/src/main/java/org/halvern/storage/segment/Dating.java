@@ -45,10 +45,13 @@ final class Dating {
             | end.offset() << (KIND_BITS + OFFSET_BITS);
   }
 
-  /** With a variant's number. The offsets come last, as segments before version 3 have none. */
-  static long form(int variant, int dating) {
+  /**
+   * With the number of a {@link DetailNumbers kind}. The offsets come last, as segments before
+   * version 3 have none.
+   */
+  static long form(int kind, int dating) {
     return (long) (dating >>> KIND_BITS) << Integer.SIZE
-        | (long) variant << KIND_BITS
+        | (long) kind << KIND_BITS
         | withoutOffsets(dating);
   }
 
@@ -56,7 +59,7 @@ final class Dating {
     return (int) (form >>> Integer.SIZE) << KIND_BITS | withoutOffsets((int) form);
   }
 
-  static int variantOf(long form) {
+  static int kindOfForm(long form) {
     return (int) form >>> KIND_BITS;
   }
 

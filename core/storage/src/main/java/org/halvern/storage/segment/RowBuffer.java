@@ -5,9 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.halvern.model.Details;
+import org.halvern.storage.codec.ByteTable;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.OffHeap;
 import org.halvern.storage.state.Content;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of the next segment, in any order, off the heap. What they sort by is in columns. */
 public final class RowBuffer implements AutoCloseable {
@@ -16,19 +18,21 @@ public final class RowBuffer implements AutoCloseable {
 
   private static final int MAX_SERIES = 1 << 18;
 
-  /** For its series and variants. A flush, a merge and loads may each be filling a buffer. */
-  private static final long MAX_DICTIONARY_BYTES =
+  /** For its series and details. A flush, a merge and loads may each be filling a buffer. */
+  public static final long MAX_DICTIONARY_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 10, 96 << 20);
 
   final RowRecords records;
 
-  VariantDictionary.Writer variants = new VariantDictionary.Writer();
   VisitColumns.Ids visitIds = new VisitColumns.Ids();
   boolean hasDetails;
   boolean hasKills;
 
   /** Whether rows differ in their revisions or births, which in a load they seldom do. */
   boolean hasUnlikeRows;
+
+  /** Made for the first row that needs them. */
+  private @Nullable DetailNumbers numbers;
 
   private long lastRevision;
   private long lastBorn;
@@ -67,12 +71,12 @@ public final class RowBuffer implements AutoCloseable {
         || records.isOutOfRoom()
         || series.all().size() >= MAX_SERIES
         || dictionaryBytes() >= MAX_DICTIONARY_BYTES
-        || (hasDetails && visitIds.isOutOfRoom());
+        || (numbers != null && (numbers.isOutOfRoom() || visitIds.isOutOfRoom()));
   }
 
-  /** Roughly the heap that its series and variants take. */
+  /** Roughly the heap that its series and details take, now or when it is written. */
   public long dictionaryBytes() {
-    return series.heapBytes() + variants.heapBytes();
+    return series.heapBytes() + (numbers == null ? 0 : numbers.heapBytes());
   }
 
   /** Likewise, with its visits' ids. */
@@ -89,10 +93,24 @@ public final class RowBuffer implements AutoCloseable {
    */
   public void add(
       byte[] id, long revision, long born, LongArrayList kills, int patient, Content content) {
+    add(id, revision, born, kills, patient, content, numbered(content.time(), content.details()));
+  }
+
+  /** It ignores the content's own details. */
+  void add(
+      byte[] id,
+      long revision,
+      long born,
+      LongArrayList kills,
+      int patient,
+      Content content,
+      RowRecords.Numbered details) {
     SeriesTable.Draft of = series.of(content.code(), content.unit());
     long time = content.time();
-    RowRecords.Numbered details =
-        content.details().isNone() ? RowRecords.Numbered.NONE : number(content, of);
+    if (!details.isNone()) {
+      hasDetails = true;
+      of.hasEndDistances |= Dating.hasEndDistance(Dating.ofForm(details.form()));
+    }
     int record = records.add(id, content.value(), details, revision, born, kills);
     hasUnlikeRows |= size > 0 && (revision != lastRevision || born != lastBorn);
     lastRevision = revision;
@@ -109,15 +127,39 @@ public final class RowBuffer implements AutoCloseable {
     seriesAndRecords.putLong(size++, (long) of.number << Integer.SIZE | record);
   }
 
-  private RowRecords.Numbered number(Content content, SeriesTable.Draft of) {
-    Details details = content.details();
-    int dating = Dating.of(content.time(), details);
-    hasDetails = true;
-    of.hasEndDistances |= Dating.hasEndDistance(dating);
+  private RowRecords.Numbered numbered(long time, Details details) {
+    return details.isNone()
+        ? RowRecords.Numbered.NONE
+        : numbered(
+            numbers().of(details),
+            Dating.of(time, details),
+            details.visit(),
+            Dating.endDistance(time, details.end()));
+  }
+
+  /**
+   * @param kindAndSet from its {@link #numbers}
+   */
+  RowRecords.Numbered numbered(long kindAndSet, int dating, String visit, long endDistance) {
     return new RowRecords.Numbered(
-        Dating.form(variants.numberOf(details), dating),
-        visitIds.keyOf(details.visit()),
-        Dating.endDistance(content.time(), details.end()));
+        Dating.form(DetailNumbers.kindIn(kindAndSet), dating),
+        DetailNumbers.setIn(kindAndSet),
+        visitIds.keyOf(visit),
+        endDistance);
+  }
+
+  DetailNumbers numbers() {
+    if (numbers == null) {
+      numbers = new DetailNumbers(ByteTable::shared);
+    }
+    return numbers;
+  }
+
+  private void dropNumbers() {
+    if (numbers != null) {
+      numbers.close();
+      numbers = null;
+    }
   }
 
   /**
@@ -132,9 +174,9 @@ public final class RowBuffer implements AutoCloseable {
     }
   }
 
-  public void renumberPatients(IntUnaryOperator numbers) {
+  public void renumberPatients(IntUnaryOperator newNumbers) {
     for (int row = 0; row < size; row++) {
-      setPatient(row, numbers.applyAsInt(patient(row)));
+      setPatient(row, newNumbers.applyAsInt(patient(row)));
     }
   }
 
@@ -174,7 +216,7 @@ public final class RowBuffer implements AutoCloseable {
     timedRows = 0;
     series.clear();
     records.clear();
-    variants = new VariantDictionary.Writer();
+    dropNumbers();
     visitIds = new VisitColumns.Ids();
     hasDetails = false;
     hasKills = false;
@@ -183,6 +225,7 @@ public final class RowBuffer implements AutoCloseable {
 
   @Override
   public void close() {
+    dropNumbers();
     records.close();
     patients.close();
     times.close();

@@ -1,5 +1,6 @@
 package org.halvern.storage.segment;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.Objects;
 import org.halvern.model.Details;
 import org.halvern.storage.state.Content;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowReader {
   private static final int VISITS_KEPT_FOR_MANY_ROWS = 1 << 18;
+  private static final int VARIANTS_KEPT_FOR_MANY_ROWS = 1 << 12;
+  private static final int VARIANTS_KEPT_FOR_A_BATCH = 1 << 7;
 
   private final Segment segment;
 
@@ -18,40 +21,38 @@ public final class RowReader {
   private final @Nullable String[] visitIds;
 
   private final int[] visitIndexes;
-  private final boolean keepsVariants;
-  private @Nullable Details[] variants = new Details[0];
+  private final @Nullable VariantReader variants;
   private DetailColumns.@Nullable Edges edges;
+  private @Nullable DetailCopier copier;
   private int series;
   private int firstRow;
   private int endRow;
   private String code = "";
   private String unit = "";
 
-  private RowReader(Segment segment, int visitsKept, boolean keepsVariants) {
-    this.keepsVariants = keepsVariants;
+  private RowReader(Segment segment, int visitsKept, int variantsKept) {
+    variants = segment.details == null ? null : new VariantReader(segment.details, variantsKept);
     this.segment = segment;
     visitIds = new String[visitsKept];
     visitIndexes = new int[visitsKept];
   }
 
   static RowReader forOneRow(Segment segment) {
-    return new RowReader(segment, 1, /* keepsVariants= */ false);
+    return new RowReader(segment, 1, 1);
   }
 
   /** It leaves visits blank, and so never reads the disk. */
   public static RowReader withoutVisits(Segment segment) {
-    return new RowReader(segment, 0, /* keepsVariants= */ true);
+    return new RowReader(segment, 0, VARIANTS_KEPT_FOR_A_BATCH);
   }
 
   public static RowReader forManyRows(Segment segment) {
     int wanted = Math.min(Integer.highestOneBit(segment.rows), VISITS_KEPT_FOR_MANY_ROWS);
-    return new RowReader(segment, segment.visits == null ? 1 : wanted, /* keepsVariants= */ true);
+    return new RowReader(segment, segment.visits == null ? 1 : wanted, VARIANTS_KEPT_FOR_MANY_ROWS);
   }
 
   public Content content(int row) {
-    if (row < firstRow || row >= endRow) {
-      moveTo(segment.series.seriesOf(row));
-    }
+    moveToSeriesOf(row);
     if (code.isEmpty()) {
       return Content.retraction(variant(row));
     }
@@ -70,12 +71,47 @@ public final class RowReader {
     return new Content(patient, code, unit, time, segment.values.get(row), details);
   }
 
+  /** Adds a row to a buffer, for less than its {@link #content} costs. */
+  public void copyTo(RowBuffer buffer, int row, long born, LongArrayList kills) {
+    moveToSeriesOf(row);
+    int patient = segment.patient(row);
+    var bare =
+        new Content(
+            patient,
+            code,
+            unit,
+            code.isEmpty() ? 0 : segment.time(row),
+            segment.values.get(row),
+            Details.NONE);
+    RowRecords.Numbered details = RowRecords.Numbered.NONE;
+    if (segment.details != null) {
+      DetailNumbers numbers = buffer.numbers();
+      if (copier == null || !copier.isFor(numbers)) {
+        copier = new DetailCopier(segment.details, numbers);
+      }
+      int dating = Objects.requireNonNull(edges).dating(row);
+      details =
+          buffer.numbered(
+              copier.numbersOf(series, row),
+              dating,
+              visit(row, patient),
+              edges.endDistance(row, dating));
+    }
+    buffer.add(segment.ids.get(row), segment.revision(row), born, kills, patient, bare, details);
+  }
+
   /** Of a row that is no retraction. It costs less than its content. */
   public boolean isDateAlone(int row) {
+    moveToSeriesOf(row);
+    DetailColumns columns = segment.details;
+    return columns != null
+        && columns.shapeTable.isDateAlone(columns.shapeOf(columns.formAt(series, row)));
+  }
+
+  private void moveToSeriesOf(int row) {
     if (row < firstRow || row >= endRow) {
       moveTo(segment.series.seriesOf(row));
     }
-    return variant(row).dateAlone();
   }
 
   private void moveTo(int next) {
@@ -86,25 +122,11 @@ public final class RowReader {
     unit = segment.series.unit(series);
     if (segment.details != null) {
       edges = segment.details.edgesOf(series);
-      variants = new Details[keepsVariants ? segment.details.formCount(series) : 0];
     }
   }
 
   private Details variant(int row) {
-    DetailColumns columns = segment.details;
-    if (columns == null) {
-      return Details.NONE;
-    }
-    int form = (int) columns.formOfRow.get(row);
-    if (!keepsVariants) {
-      return columns.variant(series, form);
-    }
-    Details variant = variants[form];
-    if (variant == null) {
-      variant = columns.variant(series, form);
-      variants[form] = variant;
-    }
-    return variant;
+    return variants == null ? Details.NONE : variants.variant(series, row);
   }
 
   private String visit(int row, int patient) {

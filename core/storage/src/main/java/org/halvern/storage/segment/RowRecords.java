@@ -11,7 +11,7 @@ import org.halvern.storage.codec.OffHeap;
  * <pre>
  * record  = value:f64 (idLength * 4 + hasDetails * 2 + hasHistory):i32 id:byte*
  *           [ details ] [ history ]
- * details = form:i64 visit:i32 endDistance:i64           (absent if all are 0)
+ * details = form:i64 visit:i32 endDistance:i64 set:i32   (absent if all are 0)
  * history = revision:i64 born:i64 count:i32 kill:i64*     (absent for revision 1, born at 0, no kills)
  * </pre>
  */
@@ -24,7 +24,8 @@ final class RowRecords implements AutoCloseable {
   private static final int ID = 12;
   private static final int VISIT = 8;
   private static final int END_DISTANCE = 12;
-  private static final int DETAILS_BYTES = 20;
+  private static final int SET = 20;
+  private static final int DETAILS_BYTES = 24;
   private static final int BORN = 8;
   private static final int KILL_COUNT = 16;
   private static final int KILLS = 20;
@@ -43,14 +44,18 @@ final class RowRecords implements AutoCloseable {
   }
 
   /** A row's details as numbers: see {@link DetailColumns} and {@link VisitColumns}. */
-  record Numbered(long form, int visit, long endDistance) {
-    static final Numbered NONE = new Numbered(0, VisitColumns.NONE, 0);
+  record Numbered(long form, int set, int visit, long endDistance) {
+    static final Numbered NONE = new Numbered(0, 0, VisitColumns.NONE, 0);
+
+    boolean isNone() {
+      return form == 0 && set == 0 && visit == VisitColumns.NONE;
+    }
   }
 
   int add(
       byte[] id, double value, Numbered details, long revision, long born, LongArrayList kills) {
     int record = end;
-    boolean hasDetails = details.form != 0 || details.visit != VisitColumns.NONE;
+    boolean hasDetails = !details.isNone();
     int afterId = record + ID + id.length;
     int history = afterId + (hasDetails ? DETAILS_BYTES : 0);
     boolean hasHistory = revision != 1 || born != 0 || !kills.isEmpty();
@@ -58,9 +63,10 @@ final class RowRecords implements AutoCloseable {
     memory.reserve(end);
     memory.setLongAt(record, Double.doubleToRawLongBits(value));
     memory.setIntAt(record + SHAPE, id.length * 4 + (hasDetails ? 2 : 0) + (hasHistory ? 1 : 0));
-    memory.setBytesAt(record + ID, id);
+    memory.setBytesAt(record + ID, id, id.length);
     if (hasDetails) {
       memory.setLongAt(afterId, details.form);
+      memory.setIntAt(afterId + SET, details.set);
       memory.setIntAt(afterId + VISIT, details.visit);
       memory.setLongAt(afterId + END_DISTANCE, details.endDistance);
     }
@@ -101,6 +107,10 @@ final class RowRecords implements AutoCloseable {
 
   long form(int record) {
     return hasDetails(record) ? memory.longAt(afterId(record)) : 0;
+  }
+
+  int set(int record) {
+    return hasDetails(record) ? memory.intAt(afterId(record) + SET) : 0;
   }
 
   int visit(int record) {

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Texts;
@@ -18,7 +18,9 @@ import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PatchedColumn;
+import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.RunColumn;
+import org.halvern.storage.codec.SectionList;
 import org.halvern.storage.codec.SectionReader;
 import org.halvern.storage.codec.ValueColumn;
 import org.halvern.storage.files.FileRef;
@@ -38,13 +40,14 @@ import org.roaringbitmap.RoaringBitmap;
  * its visits' ids is held in memory, until its last user releases it.
  *
  * <pre>
- * segment = (parts withdrawalsApplied):i64, IdColumn, KeyIndex, revision:PatchedColumn, [ Visits, ]
+ * segment = (parts withdrawalsApplied heapLimit):i64, IdColumn, KeyIndex, revision:PatchedColumn, [ Visits, ]
  *           (oldestStamp newestStamp):i64, born:PatchedColumn, kills:SparseColumn,
  *           Moments, SeriesTable, momentOfRow:PackedColumn, ValueColumn, Rollups
  *           [, DetailColumns ]
  * </pre>
  *
  * <p>The bits of {@code parts} say which optional parts it has. Version 1 lacks the first section.
+ * Versions 2 and 3 lack its last number, and have {@link OldDetails}.
  */
 public final class Segment extends RowSource {
   static final int HAS_DETAILS = 1;
@@ -52,12 +55,21 @@ public final class Segment extends RowSource {
   static final int HAS_PATCHES = 4;
   static final int ROLLUPS_OMIT_KILLED = 8;
 
+  private static final int LAST_WITH_OLD_DETAILS = 3;
+  private static final int VARIANTS_KEPT = 1 << 12;
+
   public final FileRef ref;
   public final SegmentFile file;
   public final int rows;
 
   /** How many parts up to its newest stamp were known to be withdrawn when it was written. */
   public final int withdrawalsApplied;
+
+  /** If it was ended for want of room, the heap that its writer had. Otherwise 0. */
+  public final long heapLimit;
+
+  /** Whether this release would write it smaller, and open it faster. */
+  public final boolean isOutdated;
 
   public final long diskBytes;
   public final long queryBytes;
@@ -96,9 +108,6 @@ public final class Segment extends RowSource {
   /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
   private long adoptedAt;
 
-  /** Shared by segments that merging again would not improve, such as the outputs of one merge. */
-  public long siblings = serial;
-
   /** Set once a group knows all of this segment's ids. */
   public volatile IdGroup.@Nullable Place place;
 
@@ -113,6 +122,8 @@ public final class Segment extends RowSource {
     long[] header = sections.version() == 1 ? new long[2] : sections.nextNumbers();
     long parts = header[0];
     withdrawalsApplied = (int) header[1];
+    heapLimit = header.length > 2 ? header[2] : 0;
+    isOutdated = (parts & HAS_DETAILS) != 0 && sections.version() <= LAST_WITH_OLD_DETAILS;
     ids = new IdColumn(sections);
     idIndex = new KeyIndex(sections);
     revisions = new PatchedColumn(sections, (parts & HAS_PATCHES) != 0);
@@ -128,12 +139,24 @@ public final class Segment extends RowSource {
     hasFoldedKills = foldedKills.stamps.size() > 0;
     firstPatient = moments.firstPatient;
     lastPatient = moments.lastPatient;
-    sections.copyRest();
+    if (!isOutdated) {
+      sections.copyRest();
+    }
     series = new SeriesTable(sections);
     postings = new PackedColumn(sections.next());
     values = new ValueColumn(sections);
     rollups = Rollup.readAll(sections, (parts & ROLLUPS_OMIT_KILLED) != 0);
-    details = (parts & HAS_DETAILS) == 0 ? null : new DetailColumns(sections, series);
+    Supplier<Region> detailSections = sections::next;
+    if (isOutdated) {
+      storedQueryBytes -= sections.bytesLeft();
+      SectionList converted = OldDetails.convert(sections, series);
+      storedQueryBytes += converted.bytes();
+      detailSections = converted.reader();
+    }
+    details =
+        (parts & HAS_DETAILS) == 0
+            ? null
+            : new DetailColumns(detailSections, series, sections.allocator());
     rows = postings.size();
     patients = new RunColumn(postings, moments::patientAt, sections.allocator());
     holders = new HolderIndex(series, moments, patients, sections.allocator());
@@ -253,7 +276,7 @@ public final class Segment extends RowSource {
   public Details variant(int row) {
     return details == null
         ? Details.NONE
-        : details.variant(series.seriesOf(row), (int) details.formOfRow.get(row));
+        : new VariantReader(details, 1).variant(series.seriesOf(row), row);
   }
 
   /** Their empty code sorts first. */
@@ -273,20 +296,11 @@ public final class Segment extends RowSource {
     if (details == null) {
       return !variants.test(Details.NONE) || super.forEachWhere(_ -> true, count, wanted, action);
     }
-    var passed = new BitSet();
-    var failed = new BitSet();
+    var reader = new VariantReader(details, VARIANTS_KEPT);
     for (int number = 0; number < series.size(); number++) {
-      passed.clear();
-      failed.clear();
       int end = series.firstRow(number + 1);
       for (int row = series.firstRow(number); row < end; row++) {
-        int form = (int) details.formOfRow.get(row);
-        if (failed.get(form) || !wanted.test(row)) {
-          continue;
-        } else if (!passed.get(form)) {
-          (variants.test(details.variant(number, form)) ? passed : failed).set(form);
-        }
-        if (passed.get(form) && !action.test(row)) {
+        if (wanted.test(row) && variants.test(reader.variant(number, row)) && !action.test(row)) {
           return false;
         }
       }
@@ -303,7 +317,7 @@ public final class Segment extends RowSource {
   public boolean hasOnlyNormalText() {
     return IntStream.range(0, series.size())
             .allMatch(at -> Texts.isNormal(series.codes.get(at)) && Texts.isNormal(series.unit(at)))
-        && (details == null || details.words().allMatch(Texts::isNormal))
+        && (details == null || details.hasOnlyNormalText())
         && (visits == null || visits.ids().allMatch(Texts::isNormal));
   }
 

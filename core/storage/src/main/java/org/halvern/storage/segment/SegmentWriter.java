@@ -1,8 +1,11 @@
 package org.halvern.storage.segment;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Iterator;
+import org.halvern.model.Background;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.OffHeap;
@@ -16,6 +19,7 @@ import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.read.Rollup;
 import org.halvern.storage.state.Stamps;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a buffer's rows as a {@link Segment}. */
 public final class SegmentWriter implements AutoCloseable {
@@ -32,7 +36,9 @@ public final class SegmentWriter implements AutoCloseable {
   private final ValueColumn.Writer values = new ValueColumn.Writer();
   private final VisitColumns.Writer visits;
   private final RowOrder sorter;
-  private final DetailColumns.Writer details;
+  private final @Nullable DetailWriter details;
+  private final Iterator<SeriesTable.Draft> series;
+  private int endOfSeries;
   private final boolean hasVisits;
   private final BitSet killed = new BitSet();
   private final int[] gathered = new int[2 * GATHER];
@@ -48,7 +54,8 @@ public final class SegmentWriter implements AutoCloseable {
     hasVisits = !rows.visitIds.isEmpty();
     visits = new VisitColumns.Writer(rows.visitIds);
     sorter = new RowOrder(rows, visits);
-    details = new DetailColumns.Writer(sorter.sortedSeries());
+    details = rows.hasDetails ? new DetailWriter(rows.numbers(), rows.size()) : null;
+    series = sorter.sortedSeries().iterator();
   }
 
   /**
@@ -56,20 +63,27 @@ public final class SegmentWriter implements AutoCloseable {
    * none newer than the given stamp.
    */
   public static FileRef write(RowBuffer rows, long newestStamp, Path folder) {
-    return write(rows, newestStamp, Stamps.NONE, folder);
+    long heapLimit = rows.isOutOfRoom() ? RowBuffer.MAX_DICTIONARY_BYTES : 0;
+    return write(rows, newestStamp, Stamps.NONE, heapLimit, folder);
   }
 
-  /** The same, for rows of which none was born in one of these withdrawn parts. */
-  public static FileRef write(RowBuffer rows, long newestStamp, Stamps withdrawn, Path folder) {
+  /**
+   * The same, for rows of which none was born in one of these withdrawn parts.
+   *
+   * @param heapLimit see {@link Segment#heapLimit}
+   */
+  public static FileRef write(
+      RowBuffer rows, long newestStamp, Stamps withdrawn, long heapLimit, Path folder) {
     String name = StoreFiles.newName("segment");
     Path file = folder.resolve(name);
     try (var writer = new SegmentWriter(rows)) {
       return new FileRef(
-          name, StoreFiles.on(file, () -> writer.writeTo(file, newestStamp, withdrawn)));
+          name, StoreFiles.on(file, () -> writer.writeTo(file, newestStamp, withdrawn, heapLimit)));
     }
   }
 
-  private int writeTo(Path file, long newestStamp, Stamps withdrawn) throws IOException {
+  private int writeTo(Path file, long newestStamp, Stamps withdrawn, long heapLimit)
+      throws IOException {
     try (Moments.Writer moments = sorter.sortInto(order, keys);
         var out = new SealedFileWriter(file, StoreFiles.SEGMENT)) {
       out.putSection(
@@ -77,7 +91,8 @@ public final class SegmentWriter implements AutoCloseable {
               | (hasVisits ? Segment.HAS_VISITS : 0)
               | (rows.hasUnlikeRows ? Segment.HAS_PATCHES : 0)
               | (rows.hasKills ? Segment.ROLLUPS_OMIT_KILLED : 0),
-          withdrawn.countUpTo(newestStamp));
+          withdrawn.countUpTo(newestStamp),
+          heapLimit);
       writeIdsAndFillColumns(out);
       KeyIndex.write(keys, rows.size(), rows.giveUpTimes(), out);
       revisions.writeTo(out);
@@ -96,8 +111,10 @@ public final class SegmentWriter implements AutoCloseable {
           moments.count(),
           row -> killed.get(row) ? Rollup.OMITTED : momentOf(row),
           out);
-      if (rows.hasDetails) {
-        details.writeTo(out, rows.variants);
+      if (details != null) {
+        try (Arena brief = Arena.ofConfined()) {
+          details.finish(brief).writeTo(out);
+        }
       }
       return out.seal();
     }
@@ -116,6 +133,7 @@ public final class SegmentWriter implements AutoCloseable {
     try (var ids = new IdColumn.Writer(out, rows.records.idBytesUsed(), usualIdLength)) {
       for (int from = 0; from < rows.size(); from += GATHER) {
         addRows(from, Math.min(from + GATHER, rows.size()), ids);
+        Background.giveWay();
       }
       ids.finish();
     }
@@ -144,8 +162,13 @@ public final class SegmentWriter implements AutoCloseable {
       }
       postings.add(momentOf(row));
       values.add(records.value(record));
-      if (rows.hasDetails) {
-        details.add(records.form(record), records.endDistance(record));
+      if (details != null) {
+        if (row == endOfSeries) {
+          SeriesTable.Draft next = series.next();
+          endOfSeries += next.rows;
+          details.startSeries(next.hasEndDistances);
+        }
+        details.add(records.form(record), records.set(record), records.endDistance(record));
       }
       if (hasVisits) {
         visits.addRow(records.visit(record));
@@ -161,6 +184,8 @@ public final class SegmentWriter implements AutoCloseable {
     postings.close();
     values.close();
     visits.close();
-    details.close();
+    if (details != null) {
+      details.close();
+    }
   }
 }

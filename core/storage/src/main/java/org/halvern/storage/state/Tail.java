@@ -39,7 +39,7 @@ public final class Tail extends RowSource {
     private final @Nullable PackedTexts texts;
     private @Nullable Row previousOfCode;
     private @Nullable Row previousOfId;
-    private volatile int @Nullable [] conceptHashes;
+    private volatile @Nullable String @Nullable [] conceptValues;
 
     private Row(
         int number,
@@ -62,12 +62,14 @@ public final class Tail extends RowSource {
       return bare.code();
     }
 
-    /** They are kept from the first time, and take less than the row saved by being packed. */
-    public int[] conceptHashes() {
-      int[] known = conceptHashes;
+    /**
+     * Its {@link ConceptTags#valuesIn}. They are kept, and take less than packing the row saved.
+     */
+    public @Nullable String[] conceptValues() {
+      @Nullable String[] known = conceptValues;
       if (known == null) {
-        known = ConceptTags.hashes(content().details().tags());
-        conceptHashes = known;
+        known = ConceptTags.valuesIn(content().details().tags());
+        conceptValues = known;
       }
       return known;
     }

@@ -124,7 +124,8 @@ public final class WarmUp {
               ParsedQuery.parse(PracticeSites.QUERIES.get(i)),
               /* members= */ false,
               /* attrition= */ i % 3 == 1,
-              i % 3 == 2 ? Planner.Output.INDEX : Planner.Output.NONE);
+              List.of(Planner.Output.NONE, Planner.Output.BREAKDOWN, Planner.Output.DATED_INDEX)
+                  .get(i % 3));
       var merge =
           new Merge(
               question.plan(),

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.halvern.match.merge.Cell;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Event;
@@ -24,14 +25,10 @@ final class Breakdowns {
 
   static Map<String, Long> found(Findings findings) {
     Map<String, Long> cells = new TreeMap<>();
-    for (var member : findings.eachMember()) {
-      int age = member.age().orElse(-1);
-      Stream.of(
-              "SEX " + member.sex().map(Planner.SEXES::indexOf).orElse(-1),
-              "AGE " + (age < 0 ? -1 : Math.min(90, age - age % 10)),
-              "YEAR " + dateOf(member.indexDate()).getYear())
-          .forEach(cell -> cells.merge(cell, 1L, Long::sum));
-    }
+    findings.cells().stream()
+        .filter(
+            cell -> List.of(Cell.Table.SEX, Cell.Table.AGE, Cell.Table.YEAR).contains(cell.table()))
+        .forEach(cell -> cells.put(cell.table() + " " + cell.label(), cell.count()));
     return cells;
   }
 

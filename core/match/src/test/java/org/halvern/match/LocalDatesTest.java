@@ -76,7 +76,8 @@ class LocalDatesTest {
     Map<String, Member> members =
         MemoryNetwork.members(
             new MemoryNetwork(events)
-                .run(MemoryNetwork.plan(query, true, Planner.Output.BREAKDOWN), Set.of()));
+                .run(
+                    MemoryNetwork.plan(query, true, Planner.Output.BREAKDOWN_AND_INDEX), Set.of()));
     assertThat(new Reference(query.query()).members(SiteEvent.pooled(events)).keySet())
         .as("the reference")
         .isEqualTo(members.keySet());
@@ -161,11 +162,9 @@ class LocalDatesTest {
     assertMembers("'dx' AND AGE >= 70", "birthday");
     assertMembers("'dx' AND AGE = 0", "newborn", "inUtc");
     assertMembers("'dx' AND AGE < 0", "unborn");
-    answer("'dx'")
-        .forEach(
-            (patient, member) ->
-                assertThat(answer("'dx' AND AGE = " + member.age().orElseThrow()))
-                    .containsKey(patient));
+    var plan = MemoryNetwork.plan(ParsedQuery.parse("\"dx\""), false, Planner.Output.BREAKDOWN);
+    assertThat(Breakdowns.found(new MemoryNetwork(events).run(plan, Set.of())))
+        .containsAllEntriesOf(Map.of("AGE -1", 1L, "AGE 0", 2L, "AGE 60", 1L, "AGE 70", 1L));
   }
 
   @Test

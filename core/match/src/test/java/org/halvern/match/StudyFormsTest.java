@@ -13,11 +13,13 @@ import java.util.SortedMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Cell;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Period;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Times;
@@ -153,7 +155,9 @@ class StudyFormsTest {
               Findings findings =
                   each.run(
                       true,
-                      each.seed % 2 == 0 ? Planner.Output.INDEX : Planner.Output.BREAKDOWN,
+                      each.seed % 2 == 0
+                          ? Planner.Output.INDEX
+                          : Planner.Output.BREAKDOWN_AND_INDEX,
                       Set.of());
               assertThat(findings.stageCounts())
                   .as("%s by %s", each, findings.strategies())
@@ -215,38 +219,64 @@ class StudyFormsTest {
         Times.startOfDay(event.time()), event.details().withDating(0, true).withEnd(date));
   }
 
-  private static Map<String, List<?>> exported(Case each) {
+  private static List<?> exported(Case each) {
     boolean hasExits = each.query.query().cohort().periods().isPresent();
-    return Map.copyOf(
-        Maps.transformValues(
-            MemoryNetwork.members(each.run(false, Planner.Output.BREAKDOWN, Set.of())),
-            member ->
-                List.of(member.index(), member.age(), hasExits ? member.periods() : List.of())));
+    Findings findings = each.run(false, Planner.Output.BREAKDOWN_AND_INDEX, Set.of());
+    return List.of(
+        Breakdowns.found(findings),
+        Map.copyOf(
+            Maps.transformValues(
+                MemoryNetwork.members(findings),
+                member -> List.of(member.index(), hasExits ? member.periods() : List.of()))));
   }
 
   @Test
-  void periodsAndSexAreExact() {
+  void aBreakdownHasTheCellsOfTheMembers() {
+    cases(2)
+        .forEach(
+            each ->
+                assertThat(
+                        Breakdowns.found(
+                            each.run(each.seed % 3 != 0, Planner.Output.BREAKDOWN, Set.of())))
+                    .as("%s", each)
+                    .isEqualTo(Breakdowns.expected(each.query.query(), each.events)));
+  }
+
+  @Test
+  void periodsAndTheirTotalsAreExact() {
     cases(1)
         .filter(each -> each.query.query().cohort().periods().isPresent())
         .forEach(
             each -> {
-              Map<String, Member> members =
-                  MemoryNetwork.members(each.run(false, Planner.Output.BREAKDOWN, Set.of()));
+              Findings findings =
+                  each.run(each.seed % 2 == 0, Planner.Output.BREAKDOWN_AND_INDEX, Set.of());
+              Map<String, Member> members = MemoryNetwork.members(findings);
               assertThat(members.keySet()).as("%s", each).isEqualTo(each.expected().keySet());
               Reference reference = new Reference(each.query.query());
               members.forEach(
                   (patient, member) -> {
                     List<Event> own = each.eventsOf(patient);
                     assertThat(member.periods()).as("%s", each).isEqualTo(reference.periods(own));
-                    List<String> sexes =
-                        own.stream()
-                            .map(Event::code)
-                            .filter(code -> code.startsWith("PERSON:sex:"))
-                            .distinct()
-                            .toList();
-                    assertThat(member.sex().map(sex -> "PERSON:sex:" + sex).stream().toList())
-                        .isEqualTo(sexes.size() == 1 ? sexes : List.of());
                   });
+              List<Period> periods =
+                  members.values().stream().flatMap(member -> member.periods().stream()).toList();
+              List<Cell> totals =
+                  findings.cells().stream()
+                      .filter(
+                          cell ->
+                              cell.table() == Cell.Table.PERIODS
+                                  || cell.table() == Cell.Table.OPEN_PERIODS)
+                      .toList();
+              assertThat(totals.stream().mapToLong(Cell::count).sum()).isEqualTo(periods.size());
+              assertThat(totals.stream().mapToLong(cell -> (long) cell.sum()).sum())
+                  .isEqualTo(
+                      periods.stream()
+                          .filter(period -> !period.isOpen())
+                          .mapToLong(period -> period.end() - period.start())
+                          .sum());
+              assertThat(Breakdowns.found(findings))
+                  .as("%s", each)
+                  .isEqualTo(Breakdowns.expected(each.query.query(), each.events));
             });
   }
 

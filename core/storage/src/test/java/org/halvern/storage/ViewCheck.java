@@ -156,8 +156,32 @@ final class ViewCheck {
     if (!readsFirst) {
       checkKeys(selection, expected, from, to, data);
     }
-    checkEvents(
-        selection, live.stream().filter(e -> ModelStore.accepts(selector, e)).toList(), data);
+    List<Event> accepted = live.stream().filter(e -> ModelStore.accepts(selector, e)).toList();
+    checkEvents(selection, accepted, data);
+    if (!byDate) {
+      checkShifts(selection, accepted, data.patients);
+    }
+  }
+
+  private static void checkShifts(
+      Timelines.Selection selection, List<Event> accepted, int patients) {
+    int[] everyone = IntStream.range(0, patients).toArray();
+    Map<Integer, List<Event>> unread =
+        new HashMap<>(accepted.stream().collect(groupingBy(event -> event.details().dayShift())));
+    for (int shift : selection.dayShifts().orElseThrow()) {
+      var keys = new LongArrayList();
+      selection.readShifted(
+          shift, new Timelines.Batch(everyone, everyone), Extent.ALL, Integer.MAX_VALUE, keys);
+      assertThat(keys.toArray())
+          .isEqualTo(
+              unread.getOrDefault(shift, List.of()).stream()
+                  .mapToLong(event -> Keys.of(RandomData.number(event.patient()), event.time()))
+                  .sorted()
+                  .distinct()
+                  .toArray());
+      unread.remove(shift);
+    }
+    assertThat(unread).isEmpty();
   }
 
   private static void checkEvents(

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -94,10 +95,27 @@ public final class ListTimelines implements Timelines {
       }
 
       @Override
+      public Optional<List<Integer>> dayShifts() {
+        return Optional.of(List.of(-1, 0, 1));
+      }
+
+      @Override
+      public void readShifted(
+          int dayShift, Batch batch, Extent extent, int limit, LongArrayList keys) {
+        read(event -> event.details().dayShift() == dayShift, batch, extent, limit, keys);
+      }
+
+      @Override
       public void read(Batch batch, Extent extent, int limit, LongArrayList keys) {
+        read(_ -> true, batch, extent, limit, keys);
+      }
+
+      private void read(
+          Predicate<Event> wanted, Batch batch, Extent extent, int limit, LongArrayList keys) {
         for (int i = 0; i < batch.patients().length && keys.size() <= limit; i++) {
           int lane = batch.lanes()[i];
           accepted(batch.patients()[i], selector)
+              .filter(wanted)
               .mapToLong(time)
               .distinct()
               .sorted()

@@ -41,6 +41,22 @@ public final class Merges {
     return new Rows(merged, size);
   }
 
+  /** Adds instants that all have one dating, which is later than any that the rows have. */
+  public static Rows withDated(Rows rows, Rows instants, long dating, Scratch scratch) {
+    if (instants.size == 0 || (rows.size == 0 && dating == 0)) {
+      return instants.size == 0 ? rows : instants;
+    }
+    int size = rows.size + instants.size;
+    long[] starts = scratch.longs(size);
+    long[] datings = scratch.longs(size);
+    for (int at = 0, taken = 0; at < size; at++) {
+      int next = step(rows.starts, taken, instants.starts, starts, at);
+      datings[at] = dating ^ ((dating ^ rows.dating(taken)) & (taken - next));
+      taken = next;
+    }
+    return new Rows(starts, size, null, null, null, datings);
+  }
+
   /** Writes one number, and returns how many have then come from the left. */
   private static int step(long[] left, int taken, long[] right, long[] merged, int at) {
     long next = left[taken];

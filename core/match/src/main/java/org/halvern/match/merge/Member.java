@@ -1,16 +1,12 @@
 package org.halvern.match.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.halvern.match.plan.Planner.SEXES;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalInt;
 import org.halvern.match.eval.Datings;
-import org.halvern.match.plan.Births;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Slice;
@@ -21,25 +17,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * A patient of a cohort.
  *
- * @param outputs the rows of each output of the unit that gave the index, each as its start, end
- *     and {@link Datings}. First come its matches or periods, and then what a breakdown needs.
+ * @param rows its earliest match or its periods, each as its start, end and {@link Datings}; none
+ *     unless the plan lists indexes
  */
-public record Member(String name, List<long[]> outputs) {
+@SuppressWarnings("ArrayRecordComponent") // Members are never compared.
+public record Member(String name, long[] rows) {
   private static final int COLUMNS = 3;
 
   /** The earliest start. The plan must have an index. */
   public long index() {
-    return outputs.getFirst()[0];
+    return rows[0];
   }
 
   /** Its local date, as 00:00 UTC, if the plan is of {@link Planner.Output#DATED_INDEX}. */
   public long indexDate() {
-    return Times.startOfDay(Datings.local(index(), Datings.ofStart(outputs.getFirst()[2])));
+    return Times.startOfDay(Datings.local(index(), Datings.ofStart(rows[2])));
   }
 
   /** In order. The query must have exits, and the plan more than {@link Planner.Output#INDEX}. */
   public List<Period> periods() {
-    long[] rows = outputs.getFirst();
+    return periodsOf(rows);
+  }
+
+  static List<Period> periodsOf(long[] rows) {
     List<Period> periods = new ArrayList<>(rows.length / COLUMNS);
     for (int at = 0; at < rows.length; at += COLUMNS) {
       periods.add(
@@ -67,28 +67,6 @@ public record Member(String name, List<long[]> outputs) {
         Times.startOfDay(Math.max(localStart, localEnd)));
   }
 
-  /** The completed years at the index date, if there is a birth. The plan must be a breakdown's. */
-  public OptionalInt age() {
-    long[] ranks = outputs.get(1);
-    long[] exact = outputs.get(2);
-    if (ranks.length == 0) {
-      return OptionalInt.empty();
-    }
-    int age = Births.age(ranks[0], indexDate());
-    return OptionalInt.of(exact.length > 0 && exact[0] <= index() ? Math.max(0, age) : age);
-  }
-
-  /** Empty if no site knows it, or if they disagree. The plan must be a breakdown's. */
-  public Optional<String> sex() {
-    List<String> known = new ArrayList<>(1);
-    for (int sex = 0; sex < SEXES.size(); sex++) {
-      if (outputs.get(outputs.size() - SEXES.size() + sex).length > 0) {
-        known.add(SEXES.get(sex));
-      }
-    }
-    return known.size() == 1 ? Optional.of(known.getFirst()) : Optional.empty();
-  }
-
   /** Reads what {@link RangeMerge} wrote. */
   static Iterable<Member> allIn(Slice bytes) {
     return () ->
@@ -104,17 +82,18 @@ public record Member(String name, List<long[]> outputs) {
 
   private static Member read(ByteSource in) {
     Slice name = in.readSized();
-    List<long[]> outputs = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      long[] rows = new long[COLUMNS * in.readCount()];
-      for (int at = 0; at < rows.length; at += COLUMNS) {
-        rows[at] = in.readSigned();
-        rows[at + 1] = rows[at] + in.readSigned();
-        rows[at + 2] = Datings.ofRow(in.readSigned(), in.readSigned());
-      }
-      outputs.add(rows);
+    return new Member(new String(name.array(), name.from(), name.size(), UTF_8), rowsIn(in));
+  }
+
+  /** Reads one output of a unit. */
+  static long[] rowsIn(ByteSource in) {
+    long[] rows = new long[COLUMNS * in.readCount()];
+    for (int at = 0; at < rows.length; at += COLUMNS) {
+      rows[at] = in.readSigned();
+      rows[at + 1] = rows[at] + in.readSigned();
+      rows[at + 2] = Datings.ofRow(in.readSigned(), in.readSigned());
     }
-    return new Member(new String(name.array(), name.from(), name.size(), UTF_8), outputs);
+    return rows;
   }
 
   @Override

@@ -158,8 +158,10 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
             <= SummaryReader.MOST_BLURRED_CHANNELS;
   }
 
-  Ask summaryAsk() {
-    return new Ask(summary, lead);
+  /** Local dates are left for another round only where summaries are large enough for checks. */
+  Ask summaryAsk(Unit unit) {
+    boolean isUndated = unit.isRough() && checks && summary == Ask.Kind.EXACT;
+    return new Ask(isUndated ? Ask.Kind.UNDATED : summary, lead);
   }
 
   /** For those whom the summary leaves in doubt. */

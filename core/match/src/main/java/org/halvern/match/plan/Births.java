@@ -24,6 +24,10 @@ public final class Births {
   /** Full dates, months and years. */
   public static final int PRECISIONS = 3;
 
+  public static final int CALENDAR_YEAR = 512;
+
+  private static final int CALENDAR_MONTH = 32;
+
   private static final long DAY = Times.SECONDS_PER_DAY;
 
   private Births() {}
@@ -51,7 +55,7 @@ public final class Births {
                 precision == 1
                     ? TemporalAdjusters.lastDayOfMonth()
                     : TemporalAdjusters.lastDayOfYear());
-    return (last.toEpochDay() + 1) * DAY - 3 + precision;
+    return rankIn(last.toEpochDay(), precision);
   }
 
   /**
@@ -72,10 +76,32 @@ public final class Births {
     return day * DAY + (timed ? second : 0);
   }
 
-  /** The completed years on a date, of someone whose birth has this rank. */
-  public static int age(long birth, long date) {
-    int years = dateAt(date).getYear() - dateAt(birth).getYear();
-    return years - (date < birthday(birth, years, Guard.Age.Turns.ON_BIRTHDAY) ? 1 : 0);
+  /**
+   * A date as a number, of which each year has {@link #CALENDAR_YEAR}. The completed years between
+   * two dates are then their difference divided by that, rounded down.
+   */
+  public static int calendar(long date) {
+    LocalDate day = dateAt(date);
+    return day.getYear() * CALENDAR_YEAR
+        + (day.getMonthValue() - 1) * CALENDAR_MONTH
+        + day.getDayOfMonth()
+        - 1;
+  }
+
+  /** The {@link #calendar} number of the first day on which a birth of this rank can lie. */
+  public static int calendarOfRank(long rank) {
+    int precision = precisionOf(rank);
+    return calendar(rank) & -(precision == 0 ? 1 : precision == 1 ? CALENDAR_MONTH : CALENDAR_YEAR);
+  }
+
+  public static int precisionOf(long rank) {
+    long second = Math.floorMod(rank, DAY);
+    return second == 0 ? 0 : (int) (second - DAY + PRECISIONS);
+  }
+
+  /** The rank of this precision that lies in a day, counted from 1970. */
+  public static long rankIn(long day, int precision) {
+    return precision == 0 ? day * DAY : (day + 1) * DAY - PRECISIONS + precision;
   }
 
   static Selector vague(String... precisions) {

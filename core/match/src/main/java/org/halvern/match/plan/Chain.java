@@ -5,6 +5,7 @@ import static org.halvern.model.Times.FOREVER;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
@@ -33,6 +34,12 @@ record Chain(List<Step> steps, long maxSeconds) {
       return operand instanceof Pattern.Edge edge
           ? edge.kept()
           : ((Pattern.Each) operand).selector();
+    }
+
+    private boolean implies(Step other) {
+      return operand.equals(other.operand)
+          && gap.hull(other.gap).equals(other.gap)
+          && guards.containsAll(other.guards);
     }
 
     Step with(List<Guard> newGuards) {
@@ -128,6 +135,13 @@ record Chain(List<Step> steps, long maxSeconds) {
 
   boolean isSimple() {
     return steps.stream().allMatch(Step::isSimple);
+  }
+
+  /** Whether the first steps of each of its matches are a match of the other. */
+  boolean beginsWith(Chain prefix) {
+    return prefix.size() <= size()
+        && prefix.maxSeconds >= maxSeconds
+        && IntStream.range(0, prefix.size()).allMatch(at -> step(at).implies(prefix.step(at)));
   }
 
   Pattern pattern() {

@@ -58,14 +58,19 @@ public record Leaf(
   /** What a row's {@link org.halvern.match.eval.Datings dating} says. */
   public enum Dates {
     NONE,
-    /** Its local dates, by which nothing is compared. */
+    /** Its local dates, but neither its times of day nor which edges are dates alone. */
     SHOWN,
-    /** Also which of its edges are dates alone. */
+    /** Those too, so that it can be compared with the end of a date. */
     COMPARED
   }
 
   public static Leaf instants(int selector, Clock clock, Timelines.Extent extent) {
     return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, false, Dates.NONE);
+  }
+
+  /** Whether its rows are instants with their local dates, and nothing more. */
+  public boolean isDatedInstants() {
+    return equals(new Leaf(selector, Clock.TIME, extent, Ends.NONE, Key.NONE, false, Dates.SHOWN));
   }
 
   /** Whether its rows are distinct starts and nothing more. */

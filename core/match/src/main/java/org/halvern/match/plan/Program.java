@@ -1,5 +1,7 @@
 package org.halvern.match.plan;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -9,6 +11,15 @@ import org.halvern.model.query.Selector;
 public record Program(List<Selector> selectors, List<Leaf> leaves, List<Use> uses, List<Op> ops) {
   public Op op(int number) {
     return ops.get(number);
+  }
+
+  /** In a damaged one, an operator could read itself without end. */
+  public void checkOrder() {
+    for (int op = 0; op < ops.size(); op++) {
+      for (int operand : op(op).operands()) {
+        checkArgument(operand < op, "an operator comes before its operand");
+      }
+    }
   }
 
   /** The operators that the given ones read, themselves included. */

@@ -22,6 +22,11 @@ public final class OutputWriter {
     next = new int[outputs.size()];
   }
 
+  /** Writes an output whose one row is an instant in UTC. */
+  public static void writeInstant(long time, ByteSink out) {
+    out.writeUnsigned(1).writeSigned(time).writeSigned(0).writeSigned(0).writeSigned(0);
+  }
+
   /** Lanes must come in order. Returns how many rows it wrote. */
   public int write(int lane, ByteSink out) {
     int written = 0;

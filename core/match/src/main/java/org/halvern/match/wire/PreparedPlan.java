@@ -73,10 +73,9 @@ public final class PreparedPlan {
             "the query comes to too many codes for a node's heap of %,d MB, once UNDER is expanded. Narrow it, or give the replicas and gateways more heap"
                 .formatted(Runtime.getRuntime().maxMemory() >> 20));
       }
-      return new PreparedPlan(
-          RecordCodec.decode(Slice.of(records), Plan.class),
-          Slice.of(bytes.toArray()),
-          records.length);
+      Plan plan = RecordCodec.decode(Slice.of(records), Plan.class);
+      plan.program().checkOrder();
+      return new PreparedPlan(plan, Slice.of(bytes.toArray()), records.length);
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }

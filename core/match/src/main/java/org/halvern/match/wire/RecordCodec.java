@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordCodec {
   /** Raise it whenever a record that is sent changes. */
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
   /** Deeper than the language allows a selector to be, and shallow enough for any stack. */
   private static final int MAX_DEPTH = 768;

@@ -43,7 +43,7 @@ public record PartService(
   /** Its notes are {@link #NEWS}, and its reply is the findings' last piece. */
   static final RpcMethod<PartCall, byte[]> MERGE =
       RpcMethod.unary(
-          "gateway.v3/Merge", Codec.sharing(PartCall.parser()), Codec.BYTES, Role.GATEWAY);
+          "gateway.v4/Merge", Codec.sharing(PartCall.parser()), Codec.BYTES, Role.GATEWAY);
 
   static final Codec<PartNews> NEWS = Codec.sharing(PartNews.parser());
 

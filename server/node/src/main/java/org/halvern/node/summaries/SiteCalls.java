@@ -13,7 +13,7 @@ public final class SiteCalls {
   /** One round of a query, on one version of the site. Its notes are {@linkplain #offer offers}. */
   public static final RpcMethod<SummaryCall, SummaryReply> SUMMARIZE =
       RpcMethod.unary(
-          "summaries.v2/Summarize",
+          "summaries.v3/Summarize",
           Codec.sharing(SummaryCall.parser()),
           Codec.sharing(SummaryReply.parser()),
           Role.GATEWAY);
@@ -26,7 +26,7 @@ public final class SiteCalls {
    * empty, and the reply is one byte: whether the replica serves reads.
    */
   public static final RpcMethod<byte[], Boolean> PING =
-      RpcMethod.unary("summaries.v2/Ping", Codec.BYTES, SERVES, Role.GATEWAY);
+      RpcMethod.unary("summaries.v3/Ping", Codec.BYTES, SERVES, Role.GATEWAY);
 
   /** How a replica refuses a version that it will never have, as after a loss was accepted. */
   public static final ErrorCode NEVER_HERE = ErrorCode.CONFLICT;

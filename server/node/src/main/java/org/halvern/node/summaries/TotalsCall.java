@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** How a gateway gets a site's per-code totals from any of its replicas. */
 public final class TotalsCall {
   public static final RpcMethod<TotalsWanted, Totals> METHOD =
-      RpcMethod.unary("summaries.v2/Totals", TotalsWanted.parser(), Totals.parser(), Role.GATEWAY);
+      RpcMethod.unary("summaries.v3/Totals", TotalsWanted.parser(), Totals.parser(), Role.GATEWAY);
 
   /** A list that is reckoned at this fits in a message, with room for the other totals. */
   public static final long MOST_HEAP_BYTES = 2L * (RpcMethod.MAX_MESSAGE_BYTES - (8 << 20));

@@ -1,0 +1,52 @@
+package org.halvern.match.merge;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.halvern.match.plan.Planner;
+
+/**
+ * What some members, or their periods, add up to under one label of a table. Ranges share no
+ * patient, so their cells add exactly, and no member's name or date need leave the part.
+ *
+ * @param sum of whatever the table measures, or 0
+ * @param fingerprint of the members, if the plan asks for those
+ */
+public record Cell(Table table, int label, long count, double sum, long fingerprint) {
+  /** The label of an unknown sex or age. */
+  public static final int UNKNOWN = -1;
+
+  public static final int BAND_YEARS = 10;
+
+  /** The band of all from this age up. */
+  public static final int OLDEST = 90;
+
+  /** What a label means. */
+  public enum Table {
+    /** A place in {@link Planner#SEXES}. */
+    SEX,
+    /** The first year of a band of ages at the index. */
+    AGE,
+    /** The year of the index. */
+    YEAR,
+    /** Periods that end, and their seconds. This table and the next two have only the label 0. */
+    PERIODS,
+    OPEN_PERIODS,
+    /** Periods that end after today, and their seconds after it. */
+    FUTURE_PERIODS
+  }
+
+  /** One cell for each table and label, in their order. */
+  static List<Cell> sum(Stream<Cell> cells) {
+    TreeMap<Cell, Cell> sums =
+        new TreeMap<>(Comparator.comparing(Cell::table).thenComparingInt(Cell::label));
+    cells.forEach(cell -> sums.merge(cell, cell, Cell::plus));
+    return List.copyOf(sums.values());
+  }
+
+  private Cell plus(Cell other) {
+    return new Cell(
+        table, label, count + other.count, sum + other.sum, fingerprint + other.fingerprint);
+  }
+}

@@ -1,0 +1,80 @@
+package org.halvern.match.merge;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.match.eval.Datings;
+import org.halvern.match.plan.Formula;
+import org.halvern.match.wire.Bits;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.Slice;
+
+/**
+ * Finds the index of one member of a range after another. It comes from the leftmost unit of
+ * whichever branch holds the member and starts first.
+ */
+final class Indexes {
+  @SuppressWarnings("ArrayRecordComponent") // Branches are never compared.
+  private record Branch(Verdicts verdicts, long[] members) {}
+
+  private final List<Branch> branches = new ArrayList<>();
+  private Slice outputs = Slice.EMPTY;
+  private long start;
+  private long dating;
+
+  /** Once every unit is decided. */
+  Indexes(Formula index, long[] members, List<Verdicts> units, Bounds.OfGoals goals) {
+    addBranches(index, members, units, goals);
+  }
+
+  private void addBranches(
+      Formula formula, long[] among, List<Verdicts> units, Bounds.OfGoals goals) {
+    long[] members = Bits.and(among.clone(), Bounds.of(formula, goals).in());
+    switch (formula) {
+      case Formula.Met goal -> {
+        Verdicts verdicts = units.get(goal.unit());
+        if (!verdicts.unit.outputs().isEmpty()) {
+          branches.add(new Branch(verdicts, members));
+        }
+      }
+      case Formula.All all -> addBranches(all.included().getFirst(), members, units, goals);
+      case Formula.Any any ->
+          any.branches().forEach(branch -> addBranches(branch, members, units, goals));
+    }
+  }
+
+  /** Of two starts at one instant, that with the earlier local date counts. */
+  void turnTo(int member) {
+    start = Long.MAX_VALUE;
+    for (Branch branch : branches) {
+      if (Bits.has(branch.members, member)) {
+        Slice own = branch.verdicts.outputsOf(member);
+        ByteSource in = own.reader();
+        checkState(in.readInt() > 0, "a member has no match");
+        long ownStart = in.readSigned();
+        var _ = in.readSigned();
+        long ownDating = in.readSigned();
+        if (ownStart < start || (ownStart == start && ownDating < dating)) {
+          outputs = own;
+          start = ownStart;
+          dating = ownDating;
+        }
+      }
+    }
+    checkState(start != Long.MAX_VALUE, "a member is in no branch");
+  }
+
+  /** As {@link Member#rowsIn} reads them. */
+  Slice outputs() {
+    return outputs;
+  }
+
+  long start() {
+    return start;
+  }
+
+  long localStart() {
+    return Datings.local(start, dating);
+  }
+}

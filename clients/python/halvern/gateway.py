@@ -4,28 +4,23 @@ import json
 import os
 import ssl
 import time
-import uuid
 import warnings
-from collections import deque
 from collections.abc import Sequence
-from http.client import HTTPException
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
-from urllib.error import HTTPError
 from urllib.parse import quote
-from urllib.request import Request, urlopen
 
 import pandas as pd
 
 from halvern import frames
 from halvern.errors import HalvernError, HalvernWarning, IncompleteAnswer
+from halvern.failover import Failover
 
 Atlas: TypeAlias = dict[str, Any] | str | os.PathLike[str]
 """An ATLAS cohort definition or concept set: parsed, as JSON text, or the path of its file."""
 
 _LONGEST_WAIT_SECONDS = 30
 _PAUSE_SECONDS = 1
-_SLACK_SECONDS = 10
 
 
 class Gateway:
@@ -44,16 +39,16 @@ class Gateway:
         crl_file: str | os.PathLike[str] | None = None,
         timeout: float = 9,
     ) -> None:
-        self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
-        if not self._urls:
+        urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
+        if not urls:
             raise ValueError("give the address of a gateway")
-        self._token = (token or os.environ.get("HALVERN_TOKEN", "")).strip()
-        if not self._token:
+        token = (token or os.environ.get("HALVERN_TOKEN", "")).strip()
+        if not token:
             raise ValueError("give a token, or set HALVERN_TOKEN")
         self._ca_file = None if ca_file is None else Path(ca_file).absolute()
         self._crl_file = None if crl_file is None else Path(crl_file).absolute()
         self._tls()  # A wrong path is told at once.
-        self._timeout = timeout
+        self._gateways = Failover(urls, token, self._tls, timeout)
 
     def cohort(
         self,
@@ -101,25 +96,20 @@ class Gateway:
         return frames.definitions(self._call("/v1/definitions?search=" + quote(search, safe="")))
 
     def _call(self, path: str, request: dict[str, Any] | None = None) -> Any:
-        """Tries each gateway once. The key makes the copies of a request count as one."""
-        key = {"Idempotency-Key": str(uuid.uuid4())}
-        patience = self._timeout + _SLACK_SECONDS
-        for url in self._urls[:-1]:
-            try:
-                return json.loads(self._send(url, path, request, patience, key))
-            except HalvernError as error:
-                if error.body.get("retry") == "never":
-                    raise
-        return json.loads(self._send(self._urls[-1], path, request, patience, key))
+        return json.loads(self._gateways.send(path, lambda _: request))
 
     def _ask(self, path: str, request: dict[str, Any], wait: float) -> bytes:
         """The first try does not wait, so that its snapshot is known here and outlasts a restart of the gateway."""
         deadline = time.monotonic() + wait
         incomplete: IncompleteAnswer | None = None
-        urls = deque(self._urls)
+
+        def with_limits(timeout: float) -> dict[str, Any]:
+            left = max(0, min(_LONGEST_WAIT_SECONDS, deadline - time.monotonic())) if incomplete else 0
+            return request | {"timeoutMs": round(timeout * 1000), "waitMs": round(left * 1000)}
+
         while True:
             try:
-                return self._post_to_any(urls, path, request, deadline if incomplete else 0)
+                return self._gateways.send(path, with_limits)
             except HalvernError as error:
                 incomplete = error if isinstance(error, IncompleteAnswer) else incomplete
                 if error.body.get("retry") == "never":
@@ -130,23 +120,6 @@ class Gateway:
             if incomplete:
                 request = request | {"snapshot": incomplete.snapshot}
 
-    def _post_to_any(self, urls: deque[str], path: str, request: dict[str, Any], wait_until: float) -> bytes:
-        """Moves on from a gateway that is away or declines, unless that took long. It is then asked last."""
-        too_late = time.monotonic() + self._timeout / 2
-        untried = len(urls)
-        while True:
-            left = max(0, min(_LONGEST_WAIT_SECONDS, wait_until - time.monotonic()))
-            try:
-                return self._post(urls[0], path, request | {"waitMs": round(left * 1000)})
-            except IncompleteAnswer:
-                raise
-            except HalvernError as error:
-                urls.rotate(-1)
-                untried -= 1
-                retry = error.body.get("retry")
-                if not untried or (retry and (retry != "elsewhere" or time.monotonic() > too_late)):
-                    raise
-
     def _tls(self) -> ssl.SSLContext:
         """Read for each request, so that a notebook which has been open for weeks learns of a revocation."""
         context = ssl.create_default_context(cafile=self._ca_file)
@@ -156,30 +129,6 @@ class Gateway:
         if self._crl_file or context.cert_store_stats()["crl"]:
             context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
         return context
-
-    def _post(self, url: str, path: str, request: dict[str, Any]) -> bytes:
-        patience = request["waitMs"] / 1000 + self._timeout + _SLACK_SECONDS
-        return self._send(url, path, request | {"timeoutMs": round(self._timeout * 1000)}, patience, {})
-
-    def _send(
-        self, url: str, path: str, request: dict[str, Any] | None, patience: float, headers: dict[str, str]
-    ) -> bytes:
-        body = None if request is None else json.dumps(request).encode()
-        call = Request(url + path, body, headers | {"Content-Type": "application/json"})
-        call.add_unredirected_header("Authorization", "Bearer " + self._token)
-        try:
-            try:
-                with urlopen(call, timeout=patience, context=self._tls()) as response:
-                    if content := bytes(response.read()):
-                        return content
-                    # A reply that is cut within its head looks whole, and empty.
-                    raise HTTPException("its reply was cut off")
-            except HTTPError as refusal:
-                with refusal:
-                    reply = json.load(refusal)
-        except (OSError, HTTPException, json.JSONDecodeError) as error:
-            raise HalvernError({"error": f"no gateway answered at {url}: {error}"}) from error
-        raise IncompleteAnswer(reply) if reply.get("status") == "incomplete" else HalvernError(reply)
 
 
 def _question(query: str | None, atlas: Atlas | None, snapshot: str | None) -> dict[str, Any]:

@@ -119,6 +119,10 @@ class Refusals(unittest.TestCase):
         both = halvern.Gateway([stand_in("empty"), os.environ["HALVERN_GATEWAY"]])
         self.assertEqual(list(both.cohort('"open"').patient), ["9"])
 
+    def test_a_silent_gateway_is_left_and_then_asked_last(self):
+        both = halvern.Gateway([stand_in("silent-python"), stand_in("sound")], timeout=3600)
+        self.assertEqual([both.count(BLEEDS).count for _ in range(2)], [2, 2])
+
     def test_the_next_gateway_waits_only_what_is_left(self):
         with self.assertRaises(halvern.IncompleteAnswer):
             halvern.Gateway([stand_in("dying"), stand_in("impatient")]).count(BLEEDS, wait=3)

@@ -21,10 +21,7 @@ definitions <- function(gateway, search = "") {
 
 url_encode <- function(text) utils::URLencode(enc2utf8(as_utf8(text)), reserved = TRUE, repeated = TRUE)
 
-# The key makes the copies of a request count as one. It is not drawn, since a script may have set the seed.
 call_any <- function(gateway, path, request = NULL) {
-  key <- c("Idempotency-Key" = sprintf("%s-%.6f", basename(tempfile()), as.numeric(Sys.time())))
-  send <- function(url) exchange(gateway, url, path, request, gateway$timeout + slack_seconds, key)
-  reply <- send_to_any(gateway, send)$reply
+  reply <- send_to_any(gateway, path, function(timeout) request)
   if (is.raw(reply)) parse_reply(reply) else stop(reply)
 }

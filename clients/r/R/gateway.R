@@ -2,13 +2,13 @@
 
 longest_wait_seconds <- 30
 pause_seconds <- 1
-slack_seconds <- 10
 
 gateway <- function(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9, crl_file = NULL) {
   token <- trimws(token)
   if (!nzchar(token)) stop("give a token, or set HALVERN_TOKEN", call. = FALSE)
   if (length(url) == 0) stop("give the address of a gateway", call. = FALSE)
   settings <- list(url = sub("/+$", "", url), token = token, ca_file = ca_file, crl_file = crl_file, timeout = timeout)
+  settings$memory <- new.env(parent = emptyenv())
   structure(settings, class = "halvern_gateway")
 }
 
@@ -33,17 +33,15 @@ parse_atlas <- function(atlas) {
 
 # The first try does not wait, so that its snapshot is known here and outlasts a restart of the gateway.
 ask <- function(gateway, path, request, wait) {
-  deadline <- proc.time()[["elapsed"]] + wait
-  left <- function() max(0, deadline - proc.time()[["elapsed"]])
+  deadline <- now() + wait
+  left <- function() max(0, deadline - now())
   incomplete <- NULL
-  send <- function(url) {
-    request$waitMs <- if (is.null(incomplete)) 0L else as.integer(1000 * min(longest_wait_seconds, left()))
-    post(gateway, url, path, request)
+  with_limits <- function(timeout) {
+    seconds <- if (is.null(incomplete)) 0 else min(longest_wait_seconds, left())
+    c(request, list(timeoutMs = as.integer(1000 * timeout), waitMs = as.integer(1000 * seconds)))
   }
   repeat {
-    tried <- send_to_any(gateway, send)
-    reply <- tried$reply
-    gateway$url <- tried$urls
+    reply <- send_to_any(gateway, path, with_limits)
     if (is.raw(reply)) return(reply)
     if (identical(reply$body$retry, "never")) stop(reply)
     if (inherits(reply, "halvern_incomplete")) incomplete <- reply
@@ -51,55 +49,6 @@ ask <- function(gateway, path, request, wait) {
     Sys.sleep(min(pause_seconds, left()))
     if (!is.null(incomplete)) request$snapshot <- incomplete$snapshot
   }
-}
-
-# Moves on from a gateway that is away or declines, unless that took long. It then comes last in `urls`.
-send_to_any <- function(gateway, send) {
-  too_late <- proc.time()[["elapsed"]] + gateway$timeout / 2
-  urls <- gateway$url
-  for (url in gateway$url) {
-    reply <- tryCatch(send(url), halvern_error = identity)
-    if (is.raw(reply) || inherits(reply, "halvern_incomplete")) break
-    urls <- c(urls[-1], url)
-    retry <- reply$body$retry
-    if (!is.null(retry) && (retry != "elsewhere" || proc.time()[["elapsed"]] > too_late)) break
-  }
-  list(reply = reply, urls = urls)
-}
-
-post <- function(gateway, url, path, request) {
-  request$timeoutMs <- as.integer(1000 * gateway$timeout)
-  exchange(gateway, url, path, request, patience = request$waitMs / 1000 + gateway$timeout + slack_seconds)
-}
-
-# A GET if there is no request.
-exchange <- function(gateway, url, path, request, patience, headers = character()) {
-  reply <- tryCatch(
-    {
-      response <- httr::VERB(
-        if (is.null(request)) "GET" else "POST",
-        paste0(url, path),
-        httr::add_headers(Authorization = paste("Bearer", gateway$token), .headers = headers),
-        httr::content_type_json(),
-        httr::config(cainfo = gateway$ca_file, low_speed_limit = 1, low_speed_time = ceiling(patience)),
-        # A connection or session that is used again would not be checked against a newer list.
-        httr::config(crlfile = revocations(gateway), forbid_reuse = TRUE, ssl_sessionid_cache = FALSE),
-        body = if (!is.null(request)) jsonlite::toJSON(request, auto_unbox = TRUE, null = "null", digits = I(17))
-      )
-      # A reply that is cut within its head looks whole, and empty.
-      if (length(response$content) == 0) stop("its reply was cut off")
-      if (httr::http_error(response)) parse_reply(response$content) else response$content
-    },
-    error = function(e) list(error = paste0("no gateway answered at ", url, ": ", conditionMessage(e)))
-  )
-  if (is.raw(reply)) return(reply)
-  stop(if (identical(reply$status, "incomplete")) incomplete_answer(reply) else refusal(reply))
-}
-
-revocations <- function(gateway) {
-  if (!is.null(gateway$crl_file)) return(path.expand(gateway$crl_file))
-  beside <- if (!is.null(gateway$ca_file)) path.expand(file.path(dirname(gateway$ca_file), "ca.crl"))
-  if (!is.null(beside) && file.exists(beside)) beside
 }
 
 # In the C locale R knows no encoding for a script's text, and would send its bytes as "<c3><a9>".

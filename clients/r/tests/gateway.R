@@ -61,7 +61,9 @@ c_locale <- function(network) {
 refusals <- function(network) {
   stand_in <- function(how) paste0(Sys.getenv("HALVERN_STAND_IN"), "/", how)
   lost <- caught(count_cohort(gateway(stand_in("lost")), bleeds, wait = 60))
+  both <- gateway(stand_in(c("silent-r", "sound")), timeout = 3600)
   stopifnot(
+    count_cohort(both, bleeds)$count == 2, count_cohort(both, bleeds)$count == 2,
     count_cohort(gateway(c(stand_in("overloaded"), network$url)), '"open"')$count == 1,
     identical(cohort(gateway(c(stand_in("empty"), network$url)), '"open"')$patient, "9"),
     inherits(

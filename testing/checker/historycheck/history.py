@@ -177,6 +177,18 @@ class Surge:
 
 
 @dataclass
+class ClientCall:
+    """A call through one of the product's own clients, which knows a sound node besides the faulty one."""
+
+    client: str
+    start: float
+    end: float
+    got: str
+    due: str
+    """`saved` for a write. For a query, the count of a recorded answer on the same snapshot."""
+
+
+@dataclass
 class Sighting:
     """A change in what a node says of itself. It is noted only where the faults come from outside."""
 
@@ -296,6 +308,7 @@ Record = (
     | TokenUse
     | AuditTrail
     | Surge
+    | ClientCall
     | Sighting
     | Fault
     | Act

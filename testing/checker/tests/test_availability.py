@@ -2,7 +2,7 @@
 
 import unittest
 
-from historycheck.history import Aftermath, Fault, Sighting, Surge
+from historycheck.history import Aftermath, ClientCall, Fault, Sighting, Surge
 from historycheck.judge.outside import with_outside_faults
 
 from .story import GROUPS, HOSTS, Story, plants
@@ -38,6 +38,16 @@ def a_restarted_site_says_that_it_serves_and_takes_no_write(story: Story, plante
     story.fault("down", GROUPS["a"], 2)
     story.history.all(Fault)[0].said_serving = planted
     site_a_pauses(story, 9)
+
+
+@plants(Planted, "hidden-from-clients")
+def a_client_stays_with_a_silent_gateway(story: Story, planted: bool) -> None:
+    story.history.add(ClientCall("the R package", 0, 19 if planted else 2, "7", "7"))
+
+
+@plants(Planted, "hidden-from-clients")
+def a_client_takes_one_gateway_s_refusal_as_final(story: Story, planted: bool) -> None:
+    story.history.add(ClientCall("the command", 0, 1, "no answer from b" if planted else "7", "7"))
 
 
 @plants(Planted, "needs-majority", faults_known=True)

@@ -11,6 +11,7 @@ from ..history import (
     ABANDONED,
     Aftermath,
     Answer,
+    ClientCall,
     Finding,
     History,
     Withdrawal,
@@ -24,6 +25,7 @@ KNOWN_DOWN_SECONDS = 2
 SILENCE_SECONDS = 5
 WRITE_REFUSAL_SECONDS = 10
 HIDDEN_MEDIAN_SECONDS = 1
+MOVING_ON_SECONDS = 5
 IDLE_CORES = 0.25
 TRANSIT_SECONDS = 1
 """Allowed on top of a deadline, for the reply to reach a client on a busy machine."""
@@ -33,6 +35,13 @@ def check_aftermath(history: History) -> Iterator[Finding]:
     for aftermath in history.all(Aftermath):
         if busy := {node: cores for node, cores in aftermath.cores.items() if cores > IDLE_CORES}:
             yield Finding("stops-work", aftermath.time, f"after a query {aftermath.how}, cores stayed in use: {busy}")
+
+
+def check_clients(history: History) -> Iterator[Finding]:
+    for call in history.all(ClientCall):
+        if call.got != call.due or call.end - call.start > MOVING_ON_SECONDS:
+            detail = f"{call.client} got {call.got!r} after {call.end - call.start:.1f} s, where {call.due!r} was due"
+            yield Finding("hidden-from-clients", call.start, detail)
 
 
 def _outcome(answer: Answer) -> str:

@@ -9,7 +9,7 @@ from math import inf
 from ..history import Act, Aftermath, Command, Export, Fault, Finding, History, MachineLoad, Mark, Surge, TokenUse
 from .access import check_audit_trail, check_revocations
 from .answers import AnswerJudge
-from .availability import AvailabilityJudge, check_aftermath
+from .availability import AvailabilityJudge, check_aftermath, check_clients
 from .counts import check_privacy
 from .eras import eras, is_leaving
 from .errors import check_error_codes, check_second_starts, check_statuses, check_surges
@@ -55,6 +55,7 @@ def judge(history: History) -> Verdict:
         verdict.findings += AnswerJudge(era, seen_in_era, verdict.counts).check()
     verdict.findings += check_chain(history, seen)
     verdict.findings += check_aftermath(history)
+    verdict.findings += check_clients(history)
     verdict.findings += check_statuses(history, seen)
     verdict.findings += check_error_codes(history)
     verdict.findings += check_privacy(history)

@@ -8,6 +8,7 @@ from functools import partial
 
 from ..history import Finding
 from ..names import DAY, Names
+from .hidden import pause
 from .ledger_losses import LEDGER_LOSSES
 from .scene import Kind, Scene
 from .slips import SLIPS
@@ -19,13 +20,6 @@ def _kill(scene: Scene) -> Iterator[None]:
     scene.nodes.kill(scene.victims)
     yield
     scene.restart()
-
-
-@contextmanager
-def _pause(scene: Scene) -> Iterator[None]:
-    scene.nodes.pause(scene.victims)
-    yield
-    scene.nodes.resume(scene.victims)
 
 
 @contextmanager
@@ -172,7 +166,7 @@ def _overload(scene: Scene) -> Iterator[None]:
 
 KINDS = {
     "kill": Kind(_kill, "down", 4),
-    "pause": Kind(_pause, "down", 3),
+    "pause": Kind(pause, "down", 3),
     "power-cut": Kind(_power_cut, "down", 2, "disk images", needs_state=True),
     "partition": Kind(_partition, "down", 3, "nftables"),
     "one-way-partition": Kind(_one_way, "down", 1.5, "nftables"),

@@ -124,6 +124,7 @@ class Nemesis:
         victims = {
             "leader": leader_first[:1],
             "follower": leader_first[-1:],
+            "first": sorted(nodes)[:1],
             "majority": leader_first[: len(nodes) // 2 + 1],
             "all": nodes,
             "half": self._side_without_ledger(nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]),

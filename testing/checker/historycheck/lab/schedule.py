@@ -5,6 +5,7 @@ from itertools import cycle, islice
 from random import Random
 
 from .faults import KINDS
+from .hidden import AT_A_GATEWAY, AT_A_LEADER
 
 EVERYBODY = "everybody"
 ACT = "act"
@@ -16,7 +17,7 @@ class Planned:
     kind: str
     group: str
     aim: str
-    """`leader`, `follower`, `majority` (with the leader), `all`, `half` (of the network) or, in a sequel, `same`."""
+    """`leader`, `follower`, `first`, `majority` (with the leader), `all`, `half` or, in a sequel, `same`."""
     delay_seconds: float
     hold_seconds: float
     seed: int
@@ -78,6 +79,10 @@ def traps(seed: int, family: list[str], count: int, kinds: list[str] | None, sit
     def aimed(planned: Planned) -> Planned:
         site, group = random.choice(sites), random.choice([*sites, "ledger"])
         match planned.kind:
+            case kind if kind in AT_A_GATEWAY:
+                return replace(planned, group="gateway", aim="first")
+            case kind if kind in AT_A_LEADER:
+                return replace(planned, group=site, aim="leader")
             case "stalled-links":
                 return replace(planned, group=group)
             case "hidden-ledger-damage":

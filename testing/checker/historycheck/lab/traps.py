@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from zipfile import ZipFile
 
 from ..history import Finding
+from .hidden import AT_A_GATEWAY, AT_A_LEADER
 from .repeats import repeat_changes
 from .scene import Kind, Scene
 
@@ -108,4 +109,6 @@ TRAPS = {
     "stalled-links": Kind(_stalled_links, "gray", 0, "nftables and strace"),
     "passing-errors": Kind(_passing_errors, "gray", 0, "strace", needs_state=True),
     "hidden-ledger-damage": Kind(_hidden_ledger_damage, "gray", 0, needs_state=True),
+    **AT_A_GATEWAY,
+    **AT_A_LEADER,
 }

@@ -45,6 +45,12 @@ final class FailingGateways implements AutoCloseable {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
+    if (exchange.getRequestURI().getPath().endsWith("/ready")) {
+      if (!exchange.getRequestURI().getPath().startsWith("/silent")) {
+        exchange.sendResponseHeaders(200, -1);
+      }
+      return;
+    }
     String how = exchange.getRequestURI().getPath().replaceAll("^/|/v1/.*", "");
     String reply = reply(how, new ObjectMapper().readTree(exchange.getRequestBody()));
     exchange.sendResponseHeaders(reply.isEmpty() || reply.equals(COMPLETE) ? 200 : 503, 0);
@@ -57,6 +63,13 @@ final class FailingGateways implements AutoCloseable {
     Duration wait = Duration.ofMillis(request.path("waitMs").asLong());
     return switch (how) {
       case "overloaded" -> OVERLOADED;
+      case "sound" -> COMPLETE;
+      case "silent-python", "silent-r" -> {
+        if (asked.add(how)) {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMinutes(2));
+        }
+        yield UNWANTED;
+      }
       case "empty" -> "";
       case "lost" -> request.has("snapshot") ? UNWANTED : INCOMPLETE.formatted(false);
       case "unconfirmed" -> request.has("snapshot") ? COMPLETE : INCOMPLETE.formatted(true);

@@ -30,7 +30,7 @@ class PackagesTest {
   @BeforeAll
   static void installAndLoad() throws Exception {
     python = Programs.firstThatRuns("python3", "-c", "import setuptools, wheel, pip, pandas");
-    rscript = Programs.firstThatRuns("Rscript", "-e", "library(httr); library(jsonlite)");
+    rscript = Programs.firstThatRuns("Rscript", "-e", "library(curl); library(jsonlite)");
     // From a copy, since pip leaves its build in the source folder.
     Path copy = library.resolve("source");
     finish(start("cp", "-r", CLIENTS.resolve("python"), copy));

@@ -97,7 +97,7 @@ class RevokedGatewayTest {
   @Test
   void r() throws Exception {
     askByProgram(
-        Programs.firstThatRuns("Rscript", "-e", "library(httr); library(jsonlite)"),
+        Programs.firstThatRuns("Rscript", "-e", "library(curl); library(jsonlite)"),
         "-e",
         """
         a <- commandArgs(TRUE); for (f in list.files(paste0(a[1], "/r/R"), full.names = TRUE)) source(f); \

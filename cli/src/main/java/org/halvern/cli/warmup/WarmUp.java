@@ -44,7 +44,7 @@ public final class WarmUp {
   private static final int LAPS = Integer.getInteger("halvern.warmUp.laps", 4);
 
   /** On a starved machine, a cold node is better than none. */
-  private static final int MOST_SECONDS = 10;
+  private static final int MOST_SECONDS = Integer.getInteger("halvern.warmUp.seconds", 10);
 
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 

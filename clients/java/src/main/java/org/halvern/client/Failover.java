@@ -7,6 +7,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,19 +26,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes that can stand in for each other: a site's replicas, or the gateways. Requests go to them
- * in turn, or to one that says that it leads, passing over any that failed lately. Thread-safe.
+ * in turn, or to one that says that it leads, passing over any that failed lately. "Moving on" in
+ * docs/http.md states the rule, which all clients share. Thread-safe.
  */
 final class Failover {
   private static final Duration AVOID_FAILED_FOR = Duration.ofSeconds(10);
   private static final Duration SHARE_ANSWERED_FOR = Duration.ofMillis(250);
   private static final Duration SHARE_UNANSWERED_FOR = Duration.ofSeconds(2);
-  private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(20);
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 1000;
 
   /** One try at one node. It is tried again after an I/O error, or as a refusal says. */
   interface Attempt<T> {
-    T at(URI node) throws IOException, InterruptedException;
+    /**
+     * @param untried the nodes that this call has yet to try
+     */
+    T at(URI node, List<URI> untried) throws IOException, InterruptedException;
   }
 
   private record HealthCheck(long startNanos, CompletableFuture<Duration> uptime) {
@@ -59,6 +64,7 @@ final class Failover {
   private final List<URI> nodes;
   private final @Nullable String site;
   private final Connections http;
+  private final Readiness readiness;
   private final Duration askAfter;
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(1024));
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
@@ -78,6 +84,7 @@ final class Failover {
     this.description = description;
     this.nodes = List.copyOf(nodes);
     this.http = http;
+    readiness = new Readiness(http);
   }
 
   /**
@@ -107,12 +114,14 @@ final class Failover {
     long pauseMillis = FIRST_PAUSE_MILLIS;
     Refusal reason = null;
     int index = firstChoice();
+    List<URI> untried = new ArrayList<>(nodes);
     for (int tries = 1; ; tries++) {
       URI node = nodes.get(index);
+      untried.remove(node);
       String unreachable = "";
       boolean stays = false;
       try {
-        T result = attempt.at(node);
+        T result = attempt.at(node, List.copyOf(untried));
         failedAtNanos.remove(node);
         return result;
       } catch (Refusal refusal) {
@@ -174,14 +183,18 @@ final class Failover {
    * silent for {@code silence} while another node's answers; where all are slow, moving would only
    * add load. It is also abandoned if the node has restarted, since a power cut closes no
    * connection.
+   *
+   * @param others before its reply begins, it is abandoned if one of these is ready and its node is
+   *     not
    */
   <T> HttpResponse<T> send(
       HttpRequest request,
       HttpResponse.BodyHandler<T> handler,
       Duration silence,
-      Duration retryTime)
+      Duration retryTime,
+      List<URI> others)
       throws IOException, InterruptedException {
-    return send(request, handler, silence, retryTime, () -> false);
+    return send(request, handler, silence, retryTime, others, () -> false);
   }
 
   /** Likewise, and abandons it once its body has stalled. */
@@ -190,6 +203,7 @@ final class Failover {
       HttpResponse.BodyHandler<T> handler,
       Duration silence,
       Duration retryTime,
+      List<URI> others,
       BooleanSupplier stalled)
       throws IOException, InterruptedException {
     URI node = request.uri();
@@ -200,6 +214,7 @@ final class Failover {
     }
     HttpClient client = http.client();
     var watch = new LostRequestWatch(client, request, askAfter);
+    Readiness.Watch unready = readiness.new Watch(node, others);
     CompletableFuture<HttpResponse<T>> reply =
         client.sendAsync(named.build(), watch.noting(handler));
     try {
@@ -210,6 +225,9 @@ final class Failover {
         }
         if (watch.isLost()) {
           throw new IOException("the connection has gone silent");
+        }
+        if (!watch.hasBegun() && unready.saysToMoveOn()) {
+          throw new IOException("it is not ready");
         }
         HealthCheck check = healthCheck(node);
         CompletableFuture<?> heard = CompletableFuture.anyOf(reply, check.uptime());

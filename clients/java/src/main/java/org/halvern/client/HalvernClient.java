@@ -287,7 +287,7 @@ public final class HalvernClient implements AutoCloseable {
 
   private JsonNode postEvents(String site, JsonNode body) {
     requireSite(site);
-    return calls.call(requireNonNull(writtenSites.get(site)), "POST", "/v1/events", body);
+    return calls.write(requireNonNull(writtenSites.get(site)), "/v1/events", body);
   }
 
   private Failover replicas(String site) {

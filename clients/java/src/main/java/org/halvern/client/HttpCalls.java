@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.halvern.client.HalvernClient.BodyWriter;
@@ -47,6 +48,8 @@ final class HttpCalls implements AutoCloseable {
   /** How long a request hears nothing before it asks whether the node still has it. */
   private static final Duration ASK_AFTER = Duration.ofSeconds(20);
 
+  private static final int LARGE_WRITE_BYTES = 1 << 20;
+
   /** Takes a reply of any status. */
   interface Receiver<B, T> {
     T receive(int status, B body) throws IOException;
@@ -76,13 +79,33 @@ final class HttpCalls implements AutoCloseable {
   }
 
   JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
+    return call(nodes, method, path, body, _ -> method.equals("GET"));
+  }
+
+  /** Posts a live write. A large one may itself keep its node from being ready in time. */
+  JsonNode write(Failover nodes, String path, Object body) {
+    return call(
+        nodes,
+        "POST",
+        path,
+        body,
+        request -> request.bodyPublisher().orElseThrow().contentLength() < LARGE_WRITE_BYTES);
+  }
+
+  private JsonNode call(
+      Failover nodes,
+      String method,
+      String path,
+      @Nullable Object body,
+      Predicate<HttpRequest> isCheapToRepeat) {
     HttpRequest.Builder request = json(method, body).timeout(HalvernClient.DEFAULT_PATIENCE);
     return nodes.call(
         retryTime,
-        node -> {
+        (node, untried) -> {
           HttpRequest addressed = request.uri(node.resolve(path)).build();
+          List<URI> others = isCheapToRepeat.test(addressed) ? untried : List.of();
           HttpResponse<HttpReply> reply =
-              nodes.send(addressed, HttpReply.HANDLER, SILENCE, retryTime);
+              nodes.send(addressed, HttpReply.HANDLER, SILENCE, retryTime, others);
           nodes.noteReply(node, reply);
           return reply.body().requireSuccess();
         });
@@ -128,10 +151,10 @@ final class HttpCalls implements AutoCloseable {
     HttpRequest.Builder request = authorized().header("Accept", type);
     return nodes.call(
         retryTime,
-        node -> {
+        (node, _) -> {
           HttpRequest addressed = request.uri(node.resolve(path)).build();
           HttpResponse<InputStream> response =
-              nodes.send(addressed, this::watchedStream, SILENCE, retryTime);
+              nodes.send(addressed, this::watchedStream, SILENCE, retryTime, List.of());
           if (response.statusCode() != 200) {
             try (InputStream error = response.body()) {
               throw HttpReply.parse(response.statusCode(), error.readAllBytes()).refusal();
@@ -151,11 +174,17 @@ final class HttpCalls implements AutoCloseable {
             .POST(HttpRequest.BodyPublishers.fromPublisher(body));
     return nodes.call(
         retryTime,
-        node -> {
+        (node, _) -> {
           try {
             HttpRequest addressed = request.uri(node.resolve(path)).build();
             return nodes
-                .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime, body::takeStall)
+                .send(
+                    addressed,
+                    HttpReply.HANDLER,
+                    BULK_SILENCE,
+                    retryTime,
+                    List.of(),
+                    body::takeStall)
                 .body()
                 .requireSuccess();
           } catch (IOException e) {
@@ -196,14 +225,15 @@ final class HttpCalls implements AutoCloseable {
     return nodes.call(
         query.timeout(),
         attempts::retriesRefusal,
-        node -> {
+        (node, untried) -> {
           QueryRequest attempt = attempts.next();
           HttpRequest addressed =
               json("POST", attempt.body())
                   .timeout(attempt.timeout().plus(attempt.siteWait()).plus(GRACE))
                   .uri(node.resolve(path))
                   .build();
-          HttpResponse<B> response = nodes.send(addressed, handler, SILENCE, query.timeout());
+          HttpResponse<B> response =
+              nodes.send(addressed, handler, SILENCE, query.timeout(), untried);
           try {
             return receiver.receive(response.statusCode(), response.body());
           } catch (Refusal refusal) {

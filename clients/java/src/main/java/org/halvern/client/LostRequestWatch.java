@@ -23,6 +23,7 @@ final class LostRequestWatch {
   private final Duration pause;
   private final AtomicInteger denials = new AtomicInteger();
   private volatile Deadline nextQuestion;
+  private volatile boolean hasBegun;
 
   LostRequestWatch(HttpClient http, HttpRequest request, Duration pause) {
     this.http = http;
@@ -58,7 +59,15 @@ final class LostRequestWatch {
 
   /** The same handler, with every piece of the reply taken as a sign of life. */
   <T> HttpResponse.BodyHandler<T> noting(HttpResponse.BodyHandler<T> handler) {
-    return head -> new Noting<>(handler.apply(head));
+    return head -> {
+      hasBegun = true;
+      return new Noting<>(handler.apply(head));
+    };
+  }
+
+  /** Whether the head of the reply has come. */
+  boolean hasBegun() {
+    return hasBegun;
   }
 
   private final class Noting<T> implements HttpResponse.BodySubscriber<T> {

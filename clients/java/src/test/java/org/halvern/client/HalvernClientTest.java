@@ -272,6 +272,22 @@ class HalvernClientTest {
   }
 
   @Test
+  void aNodeThatRunsButIsNotReadyIsLeftForOneThatIs() throws IOException {
+    HttpHandler holding = _ -> Uninterruptibles.awaitUninterruptibly(testEnded);
+    HttpHandler alive = exchange -> reply(exchange, 200, "ok");
+    URI sound = node(answering(200, "{\"version\":1,\"count\":2}"));
+    // Of two calls, one begins at each node.
+    try (var refusing = client(node(holding, alive, ready -> reply(ready, 503, "{}")), sound);
+        var undecided = client(node(holding, alive, holding), sound)) {
+      for (int i = 0; i < 2; i++) {
+        var query = QueryRequest.of("x").withTimeout(Duration.ofMinutes(1));
+        assertThat(refusing.query(query).requireComplete().count()).isEqualTo(2);
+        assertThat(undecided.write("a", EVENTS)).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
   void aNodeThatWasLeftButProvedOnlySlowIsNotLeftAgain() throws IOException {
     var writesToSlow = new AtomicInteger();
     var checksAnswered = new CountDownLatch(1);
@@ -461,10 +477,15 @@ class HalvernClientTest {
   }
 
   private URI node(HttpHandler handler, HttpHandler health) throws IOException {
+    return node(handler, health, exchange -> reply(exchange, 200, "ready"));
+  }
+
+  private URI node(HttpHandler handler, HttpHandler health, HttpHandler ready) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", handler);
     server.createContext("/health", health);
+    server.createContext("/ready", ready);
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());

@@ -72,7 +72,7 @@ public final class GatewayNode {
         .addTo(node.http());
     new DefinitionRoutes(gateway.coordinator, ledger.definitions(), gateway.memory)
         .addTo(node.http());
-    new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node.http());
+    new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node);
     return () -> {
       census.close();
       clock.close();

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
 
 /**
  * Whether a node is cut off from the ledger, going by the calls that it makes anyway. Such a node
@@ -19,6 +21,9 @@ public final class LedgerContact {
 
   /** What a request still gets, in case the ledger has just come back. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(500);
+
+  private static final String CUT_OFF =
+      "this node is cut off: the ledger gave no answer for some seconds, and needs a majority of its nodes running and in reach";
 
   private final LongSupplier clock;
   private int calls;
@@ -42,7 +47,7 @@ public final class LedgerContact {
           .execute(
               () -> {
                 if (isLost()) {
-                  call.completeExceptionally(Messages.noAnswer(silence(), ""));
+                  call.completeExceptionally(new Refusal(ErrorCode.NO_LEDGER, CUT_OFF));
                 }
               });
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 
@@ -26,7 +27,7 @@ public final class Workbench {
   /** The nonce admits the import map and the editor's styles. No text can become markup. */
   private static final String POLICY =
       "default-src 'none'; script-src 'self' 'nonce-NONCE'; style-src 'self' 'nonce-NONCE';"
-          + " img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none';"
+          + " img-src 'self' data:; connect-src 'self' GATEWAYS; base-uri 'none'; form-action 'none';"
           + " frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
   private static final String SCRIPT = "text/javascript; charset=utf-8";
@@ -45,8 +46,14 @@ public final class Workbench {
     this.phrases = phrases;
   }
 
-  public void addTo(HttpServer http) {
-    http.openRoute(HandlerType.GET, "/", this::page);
+  public void addTo(NodeContext node) {
+    HttpServer http = node.http();
+    GatewayOrigins gateways = new GatewayOrigins(node);
+    http.allowPagesOf(origin -> gateways.origins().contains(origin));
+    http.openRoute(
+        HandlerType.GET,
+        "/",
+        request -> page(request, String.join(" ", gateways.offeredTo(request))));
     http.openRoute(HandlerType.GET, "/workbench/{file}", this::file);
     http.openRoute(HandlerType.GET, "/_static/<path>", this::library);
     http.openRoute(
@@ -55,14 +62,15 @@ public final class Workbench {
         request -> send(request, "application/yaml", read("openapi.yaml")));
   }
 
-  private void page(Context request) throws IOException {
+  private void page(Context request, String gateways) throws IOException {
     byte[] secret = new byte[16];
     random.nextBytes(secret);
     String nonce = HexFormat.of().formatHex(secret);
     String importMap = Json.MAPPER.writeValueAsString(Map.of("imports", libraries.get()));
-    String html = new String(read("index.html"), UTF_8);
+    String html = new String(read("index.html"), UTF_8).replace("GATEWAYS", gateways);
     request
-        .header("Content-Security-Policy", POLICY.replace("NONCE", nonce))
+        .header(
+            "Content-Security-Policy", POLICY.replace("NONCE", nonce).replace("GATEWAYS", gateways))
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-store")
         .contentType("text/html; charset=utf-8")

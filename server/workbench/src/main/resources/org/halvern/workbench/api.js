@@ -1,5 +1,7 @@
 // The gateway's HTTP API.
 
+import { anyReady, atAnyGateway, unlessStuck } from "./failover.js";
+
 /** @import { Answer, CodeName, Found, FoundCodes, Holder, Outline, Question, Sites } from "./types.js" */
 
 const TOKEN_KEY = "halvern.token";
@@ -13,11 +15,12 @@ const GRACE_MILLIS = 6000;
 export class Refusal extends Error {
   /**
    * @param {number} status
-   * @param {{error: string, code?: string, line?: number, column?: number}} body
+   * @param {{error: string, code?: string, retry?: string, line?: number, column?: number}} body
    */
-  constructor(status, { error, code, line, column }) {
+  constructor(status, { error, code, retry, line, column }) {
     super(error.charAt(0).toUpperCase() + error.slice(1));
     this.status = status;
+    this.retry = retry;
     /** The cluster is down, rather than too busy for this request. */
     this.isOutage = status === 0 || code === "unavailable" || code === "no_ledger";
     this.place = line && column ? { line, column } : undefined;
@@ -68,16 +71,33 @@ export const token = {
  * @param {string} path
  * @param {Options} options
  */
-export async function call(path, { body, signal, secret = token.get() }) {
+export function call(path, { body, signal, secret = token.get() }) {
+  return atAnyGateway(
+    (gateway, timeoutMs, isStuck) => {
+      const sent = body?.timeoutMs ? { ...body, timeoutMs } : body;
+      return callOnce(gateway + path, { body: sent, signal, secret }, isStuck);
+    },
+    Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS),
+    signal,
+  );
+}
+
+/**
+ * @param {string} url
+ * @param {Options} options
+ * @param {() => Promise<boolean>} isStuck
+ */
+async function callOnce(url, { body, signal, secret }, isStuck) {
   const limit = Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS) + Number(body?.waitMs ?? 0);
   const hung = new AbortController();
   let timer = setTimeout(() => hung.abort(), limit + GRACE_MILLIS);
-  const response = await fetch(path, {
+  const head = fetch(url, {
     method: body ? "POST" : "GET",
     headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
     body: body && JSON.stringify(body),
     signal: signal ? AbortSignal.any([signal, hung.signal]) : hung.signal,
-  }).finally(() => clearTimeout(timer));
+  });
+  const response = await unlessStuck(head, isStuck, hung).finally(() => clearTimeout(timer));
   // An export may take any time, so it is silence that ends a reply which has begun.
   const awaitMore = () => {
     clearTimeout(timer);
@@ -165,7 +185,6 @@ export async function sites() {
   return (await call("/v1/sites", { signal: AbortSignal.timeout(5000) })).sites;
 }
 
-/** Whether the gateway can start a query, which takes the ledger too. */
-export async function isReady() {
-  return (await fetch("/ready", { signal: AbortSignal.timeout(5000) })).ok;
+export function isReady() {
+  return anyReady(undefined, 5000);
 }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Connector;
@@ -171,6 +172,11 @@ public final class HttpServer implements AutoCloseable {
     if (method.equals(HandlerType.GET)) {
       routes.add(config -> config.routes.head(endpoint.path(), head));
     }
+  }
+
+  /** Lets the pages of these origins call this node. */
+  public synchronized void allowPagesOf(Predicate<String> origins) {
+    routes.add(config -> config.routes.before(new CrossOrigin(origins)));
   }
 
   /** Answers a client that asks after a request of its own, which only it knows the key of. */

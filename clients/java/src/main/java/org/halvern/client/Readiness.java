@@ -1,0 +1,84 @@
+package org.halvern.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.halvern.node.Deadline;
+
+/**
+ * Tells a node that is busy with a request from one that is cut off, by {@code /ready}. Waiting
+ * requests share their checks. Thread-safe, and never blocks.
+ */
+final class Readiness {
+  /** How long a request waits before its node is checked, and how long that has to pass. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private record Check(Deadline due, CompletableFuture<Boolean> passes) {}
+
+  private final Connections http;
+  private final Map<URI, Check> checks = new ConcurrentHashMap<>();
+
+  Readiness(Connections http) {
+    this.http = http;
+  }
+
+  /** Watches one request, from now. */
+  final class Watch {
+    private final URI node;
+    private final List<URI> untried;
+    private Deadline nextLook = Deadline.after(PATIENCE);
+    private volatile boolean anotherIsReady;
+
+    Watch(URI node, List<URI> untried) {
+      this.node = node;
+      this.untried = untried;
+    }
+
+    /** Whether the node has failed a check, and another then passed. Ask again and again. */
+    boolean saysToMoveOn() {
+      if (!untried.isEmpty() && nextLook.passed()) {
+        nextLook = Deadline.after(PATIENCE);
+        var _ = passes(node).thenAccept(this::checkOthersUnless);
+      }
+      return anotherIsReady;
+    }
+
+    private void checkOthersUnless(boolean passed) {
+      for (URI other : passed ? List.<URI>of() : untried) {
+        var _ =
+            passes(other)
+                .thenAccept(
+                    isReady -> {
+                      if (isReady) {
+                        anotherIsReady = true;
+                      }
+                    });
+      }
+    }
+  }
+
+  private CompletableFuture<Boolean> passes(URI node) {
+    return checks.compute(
+            node.resolve("/ready"),
+            (uri, last) -> last == null || last.due.passed() ? start(uri) : last)
+        .passes;
+  }
+
+  private Check start(URI uri) {
+    // A later timeout than the verdict's, since it closes a connection that is costly to open.
+    var request = HttpRequest.newBuilder(uri).timeout(Failover.HEALTH_CHECK_TIMEOUT).build();
+    return new Check(
+        Deadline.after(PATIENCE),
+        http.client()
+            .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+            .handle((reply, failure) -> failure == null && reply.statusCode() == 200)
+            .completeOnTimeout(false, PATIENCE.toNanos(), NANOSECONDS));
+  }
+}

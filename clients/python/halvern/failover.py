@@ -1,0 +1,116 @@
+"""Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all clients share."""
+
+import json
+import socket
+import ssl
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import Future, as_completed, wait
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from threading import Thread
+from typing import Any
+from urllib.error import HTTPError
+from urllib.request import HTTPHandler, HTTPSHandler, Request, build_opener
+
+from halvern.errors import HalvernError, IncompleteAnswer
+
+_READY_SECONDS = 1
+_SLACK_SECONDS = 10
+
+
+class Failover:
+    """A gateway that has failed is asked last from then on."""
+
+    def __init__(self, urls: list[str], token: str, tls: Callable[[], ssl.SSLContext], timeout: float) -> None:
+        self._urls = urls
+        self._token = token
+        self._tls = tls
+        self._timeout = timeout
+
+    def send(self, path: str, request_within: Callable[[float], dict[str, Any] | None]) -> bytes:
+        """A refusal uses up the query's time, or an overload would multiply. A failure without a word does not."""
+        untried, timeout = list(self._urls), self._timeout
+        key = str(uuid.uuid4())  # It makes the copies of a request count as one.
+        refusal: HalvernError | None = None
+        while True:
+            url, sent = untried.pop(0), time.monotonic()
+            try:
+                return self._send(url, path, request_within(timeout), key, untried)
+            except IncompleteAnswer:
+                raise
+            except HalvernError as error:
+                if error.body.get("retry", "elsewhere") != "elsewhere":
+                    raise
+                self._urls = sorted(self._urls, key=url.__eq__)
+                if "retry" in error.body:
+                    refusal, timeout = error, timeout - (time.monotonic() - sent)
+                if not untried or timeout <= self._timeout / 4:
+                    raise refusal or error from error.__cause__
+
+    def _send(self, url: str, path: str, request: dict[str, Any] | None, key: str, others: list[str]) -> bytes:
+        body = None if request is None else json.dumps(request).encode()
+        message = Request(url + path, body, {"Content-Type": "application/json", "Idempotency-Key": key})
+        message.add_unredirected_header("Authorization", "Bearer " + self._token)
+        patience = (request or {}).get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
+        try:
+            with closing(_Call(message, patience, self._tls())) as call:
+                while not wait([call.reply], _READY_SECONDS).done:
+                    is_stuck = others and not call.has_begun and not self._any_ready([url]) and self._any_ready(others)
+                    if is_stuck and not call.has_begun:
+                        raise HTTPException("it is not ready")
+                status, content = call.reply.result()
+            # A reply that is cut within its head looks whole, and empty.
+            if not content:
+                raise HTTPException("its reply was cut off")
+            if status < 300:
+                return content
+            reply = json.loads(content)
+        except (OSError, HTTPException, json.JSONDecodeError) as error:
+            raise HalvernError({"error": f"no gateway answered at {url}: {error}"}) from error
+        raise IncompleteAnswer(reply) if reply.get("status") == "incomplete" else HalvernError(reply)
+
+    def _any_ready(self, urls: list[str]) -> bool:
+        tls = self._tls()
+        with ExitStack() as stack:
+            calls = [stack.enter_context(closing(_Call(Request(url + "/ready"), _READY_SECONDS, tls))) for url in urls]
+            replies = as_completed([call.reply for call in calls])
+            return any(not reply.exception() and reply.result()[0] == 200 for reply in replies)
+
+
+class _Call(HTTPSHandler, HTTPHandler):
+    """One request, on a thread of its own. Closing it hangs up, which cancels a query on every node."""
+
+    def __init__(self, request: Request, patience: float, tls: ssl.SSLContext) -> None:
+        super().__init__(context=tls)
+        self.reply: Future[tuple[int, bytes]] = Future()
+        self.has_begun = False
+        self._connections: list[HTTPConnection] = []
+        Thread(target=self._run, args=(request, patience), daemon=True).start()
+
+    def do_open(self, http_class: Callable[..., HTTPConnection], req: Request, **settings: Any) -> HTTPResponse:
+        def connect(host: str, **all_settings: Any) -> HTTPConnection:
+            self._connections.append(http_class(host, **all_settings))
+            return self._connections[-1]
+
+        opener: Callable[..., HTTPConnection] = connect
+        return super().do_open(opener, req, **settings)
+
+    def close(self) -> None:
+        for connection in self._connections:
+            if link := connection.sock:
+                with suppress(OSError):
+                    socket.socket.shutdown(link, socket.SHUT_RDWR)
+
+    def _run(self, request: Request, patience: float) -> None:
+        try:
+            try:
+                response = build_opener(self).open(request, timeout=patience)
+            except HTTPError as refusal:
+                response = refusal
+            self.has_begun = True
+            with response:
+                self.reply.set_result((response.status, response.read()))
+        except Exception as error:
+            self.reply.set_exception(error)

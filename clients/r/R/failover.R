@@ -1,0 +1,100 @@
+# Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all clients share.
+
+ready_seconds <- 1
+slack_seconds <- 10
+
+# The reply's bytes, or the condition to raise. A gateway that has failed is asked last from then on.
+# A refusal uses up the query's time, so that an overload is not multiplied. A failure without a word does not.
+send_to_any <- function(gateway, path, request_within) {
+  # It makes the copies of a request count as one. It is not drawn, since a script may have set the seed.
+  key <- sprintf("%s-%.6f", basename(tempfile()), as.numeric(Sys.time()))
+  untried <- c(setdiff(gateway$url, gateway$memory$failed), intersect(gateway$memory$failed, gateway$url))
+  timeout <- gateway$timeout
+  refused <- NULL
+  repeat {
+    url <- untried[1]
+    untried <- untried[-1]
+    sent <- now()
+    reply <- exchange(gateway, url, path, request_within(timeout), key, untried)
+    if (is.raw(reply) || inherits(reply, "halvern_incomplete")) return(reply)
+    if (!is.null(reply$body$retry)) {
+      if (reply$body$retry != "elsewhere") return(reply)
+      refused <- reply
+      timeout <- timeout - (now() - sent)
+    }
+    gateway$memory$failed <- c(setdiff(gateway$memory$failed, url), url)
+    if (length(untried) == 0 || timeout <= gateway$timeout / 4) return(if (is.null(refused)) reply else refused)
+  }
+}
+
+# A GET if there is no request.
+exchange <- function(gateway, url, path, request, key, others) {
+  reply <- tryCatch(
+    {
+      patience <- sum(request$waitMs) / 1000 + gateway$timeout + slack_seconds
+      handle <- handle_for(gateway, paste0(url, path), low_speed_limit = 1, low_speed_time = ceiling(patience))
+      if (!is.null(request)) {
+        body <- charToRaw(enc2utf8(jsonlite::toJSON(request, auto_unbox = TRUE, null = "null", digits = I(17))))
+        curl::handle_setopt(handle, postfieldsize = length(body), postfields = body)
+      }
+      curl::handle_setheaders(
+        handle,
+        Authorization = paste("Bearer", gateway$token), "Content-Type" = "application/json", "Idempotency-Key" = key
+      )
+      response <- fetch(handle, function() length(others) > 0 && !any_ready(gateway, url) && any_ready(gateway, others))
+      # A reply that is cut within its head looks whole, and empty.
+      if (length(response$content) == 0) stop("its reply was cut off")
+      if (response$status_code >= 300) parse_reply(response$content) else response$content
+    },
+    error = function(e) list(error = paste0("no gateway answered at ", url, ": ", conditionMessage(e)))
+  )
+  if (is.raw(reply)) reply else if (identical(reply$status, "incomplete")) incomplete_answer(reply) else refusal(reply)
+}
+
+# Leaving hangs up, which cancels a query on every node.
+fetch <- function(handle, is_stuck) {
+  pool <- curl::new_pool()
+  outcome <- NULL
+  keep <- function(value) outcome <<- value
+  curl::multi_add(handle, done = keep, fail = keep, pool = pool)
+  on.exit(curl::multi_cancel(handle))
+  has_begun <- function(seconds) {
+    curl::multi_run(seconds, pool = pool)
+    !is.null(outcome) || curl::handle_data(handle)$status_code >= 200
+  }
+  while (is.null(outcome)) {
+    if (!has_begun(ready_seconds) && is_stuck() && !has_begun(0)) stop("it is not ready")
+  }
+  if (is.character(outcome)) stop(outcome)
+  outcome
+}
+
+any_ready <- function(gateway, urls) {
+  pool <- curl::new_pool()
+  on.exit(lapply(curl::multi_list(pool), curl::multi_cancel))
+  ready <- FALSE
+  for (url in urls) {
+    handle <- handle_for(gateway, paste0(url, "/ready"), timeout = ready_seconds)
+    curl::multi_add(handle, done = function(response) ready <<- ready || response$status_code == 200, pool = pool)
+  }
+  while (!ready && length(curl::multi_list(pool)) > 0) curl::multi_run(poll = TRUE, pool = pool)
+  ready
+}
+
+# A connection or session that is used again would not be checked against a newer list of revocations.
+handle_for <- function(gateway, url, ...) {
+  own <- list(
+    url = url, cainfo = gateway$ca_file, crlfile = revocations(gateway), forbid_reuse = TRUE, ssl_sessionid_cache = FALSE, ...
+  )
+  # httr::set_config() is how a session names its proxy.
+  session <- as.list(getOption("httr_config")$options)
+  curl::handle_setopt(curl::new_handle(), .list = utils::modifyList(session, Filter(Negate(is.null), own)))
+}
+
+revocations <- function(gateway) {
+  if (!is.null(gateway$crl_file)) return(path.expand(gateway$crl_file))
+  beside <- if (!is.null(gateway$ca_file)) path.expand(file.path(dirname(gateway$ca_file), "ca.crl"))
+  if (!is.null(beside) && file.exists(beside)) beside
+}
+
+now <- function() proc.time()[["elapsed"]]

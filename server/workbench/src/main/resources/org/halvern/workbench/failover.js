@@ -1,0 +1,71 @@
+// Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all
+// clients share.
+
+const READY_MILLIS = 1000;
+
+const listed = document.querySelector("meta[name=gateways]")?.getAttribute("content")?.split(" ");
+
+// A proxy may pose as a direct visit, so the page checks its own address too.
+const others = listed?.includes(location.origin) ? listed : [];
+
+/** The page's own has no address. One that has failed is asked last from then on. */
+let gateways = ["", ...others.filter((origin) => origin !== location.origin)];
+
+/**
+ * Tries each gateway once. A refusal uses up the request's time, and a failure without a word does not.
+ * @template T
+ * @param {(gateway: string, millis: number, isStuck: () => Promise<boolean>) => Promise<T>} attempt
+ * @param {number} limitMillis
+ * @param {AbortSignal} [signal]
+ */
+export async function atAnyGateway(attempt, limitMillis, signal) {
+  const untried = [...gateways];
+  let millis = limitMillis;
+  let refusal;
+  for (;;) {
+    const gateway = untried.shift() ?? "";
+    const sent = performance.now();
+    const isStuck = async () =>
+      untried.length > 0 && !(await anyReady([gateway])) && (await anyReady(untried));
+    try {
+      return await attempt(gateway, Math.round(millis), isStuck);
+    } catch (thrown) {
+      const { retry } = /** @type {{retry?: string}} */ (thrown);
+      if (signal?.aborted || (retry ?? "elsewhere") !== "elsewhere") throw thrown;
+      gateways = [...gateways.filter((each) => each !== gateway), gateway];
+      if (retry) {
+        refusal = thrown;
+        millis -= performance.now() - sent;
+      }
+      if (untried.length === 0 || millis <= limitMillis / 4) throw refusal ?? thrown;
+    }
+  }
+}
+
+/**
+ * Waits for a reply to begin, and hangs up if its gateway is stuck meanwhile.
+ * @param {Promise<Response>} head
+ * @param {() => Promise<boolean>} isStuck
+ * @param {AbortController} connection
+ */
+export function unlessStuck(head, isStuck, connection) {
+  let waiting = true;
+  const look = async () => {
+    const stuck = waiting && (await isStuck());
+    if (waiting && stuck) connection.abort();
+    else if (waiting) setTimeout(look, READY_MILLIS);
+  };
+  setTimeout(look, READY_MILLIS);
+  return head.finally(() => {
+    waiting = false;
+  });
+}
+
+/** Whether one of the gateways can start a query, which takes the ledger too. */
+export function anyReady(among = gateways, millis = READY_MILLIS) {
+  const checks = among.map(async (gateway) => {
+    const { ok } = await fetch(`${gateway}/ready`, { signal: AbortSignal.timeout(millis) });
+    return ok || Promise.reject();
+  });
+  return Promise.any(checks).catch(() => false);
+}

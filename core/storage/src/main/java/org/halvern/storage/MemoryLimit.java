@@ -52,7 +52,7 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
 
   /**
    * How many events without tags would take the segment's memory. The limits count in those, and
-   * one of OMOP may take as much as seven.
+   * one of OMOP takes nearly two.
    */
   public static long inPlainEvents(Segment segment) {
     double timelineBytes = segment.queryBytes - segment.rowTimes.bytes;

@@ -21,8 +21,10 @@ public record SourceRows(
     Predicate<Details> variants,
     boolean areRetractions,
     @Nullable Predicate<Event> test) {
+  private static final Predicate<Details> ANY = _ -> true;
+
   public static SourceRows named(String source) {
-    return new SourceRows(source, _ -> true, false, null);
+    return new SourceRows(source, ANY, false, null);
   }
 
   /** The rows that name no source, have no details, and pass the test. */
@@ -63,6 +65,9 @@ public record SourceRows(
     Predicate<Details> own = variant -> variant.source().equals(stored) && variants.test(variant);
     IntPredicate tested =
         row -> (test != null && !test.test(source.event(row, patients))) || action.test(row);
+    if (!areRetractions && variants.equals(ANY)) {
+      return source.forEachOf(stored, layer.rows(), wanted, tested);
+    }
     return areRetractions
         ? source.retractions(layer.rows()).stream()
             .allMatch(

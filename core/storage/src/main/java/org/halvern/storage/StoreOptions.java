@@ -1,6 +1,7 @@
 package org.halvern.storage;
 
 import java.util.function.LongSupplier;
+import org.halvern.model.Background;
 
 /**
  * Sizes that trade memory against speed. No answer and no outcome depends on them.
@@ -10,13 +11,15 @@ import java.util.function.LongSupplier;
  * @param cacheBytes heap for the moments of wide selectors, which each round of a query asks for
  * @param background whether the store flushes and compacts on threads of its own
  * @param mergeHeapBytes what a merge may hold at the moment; with less, it makes smaller segments
+ * @param merges paces those in the background
  */
 public record StoreOptions(
     int tailRows,
     int segmentRows,
     long cacheBytes,
     boolean background,
-    LongSupplier mergeHeapBytes) {
+    LongSupplier mergeHeapBytes,
+    Background merges) {
   private static final int MIN_SEGMENT_ROWS = 16;
   private static final int MAX_SEGMENT_ROWS = 12_000_000;
 
@@ -29,11 +32,15 @@ public record StoreOptions(
   }
 
   public StoreOptions(int tailRows, int segmentRows, long cacheBytes, boolean background) {
-    this(tailRows, segmentRows, cacheBytes, background, () -> Long.MAX_VALUE);
+    this(tailRows, segmentRows, cacheBytes, background, () -> Long.MAX_VALUE, Background.ALONE);
   }
 
   public StoreOptions withMergeHeap(LongSupplier bytes) {
-    return new StoreOptions(tailRows, segmentRows, cacheBytes, background, bytes);
+    return new StoreOptions(tailRows, segmentRows, cacheBytes, background, bytes, merges);
+  }
+
+  public StoreOptions withMergesPacedBy(Background pace) {
+    return new StoreOptions(tailRows, segmentRows, cacheBytes, background, mergeHeapBytes, pace);
   }
 
   /** The system properties {@code halvern.storage.tailRows} and {@code .segmentRows} apply. */

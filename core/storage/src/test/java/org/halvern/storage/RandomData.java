@@ -172,8 +172,14 @@ final class RandomData {
         new Bound(kind, upper),
         ImmutableSortedMap.copyOf(tags),
         has(from) ? "vïsit".repeat(from.nextInt(2)) + from.nextInt(20) : "",
-        has(from) ? List.of(code(from), event.code()) : List.of(),
+        has(from) ? rowCodes(event, from) : List.of(),
         has(from) ? "s" + from.nextInt(2) : "");
+  }
+
+  private List<String> rowCodes(Event event, SplittableRandom from) {
+    int others = from.nextInt(100) == 0 ? from.nextInt(60, 66) : 1;
+    return Stream.concat(Stream.generate(() -> code(from)).limit(others), Stream.of(event.code()))
+        .toList();
   }
 
   private End end(long start, SplittableRandom from) {

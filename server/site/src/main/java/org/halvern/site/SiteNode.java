@@ -74,7 +74,10 @@ public final class SiteNode implements AutoCloseable {
     Folders.discard(scratch);
     MemoryBudget largeWork = StoreMemory.forLargeWork(settings.memory(), this::contents);
     StoreOptions options =
-        settings.store().withMergeHeap(() -> StoreMemory.forMerge(settings.memory(), largeWork));
+        settings
+            .store()
+            .withMergeHeap(() -> StoreMemory.forMerge(settings.memory(), largeWork))
+            .withMergesPacedBy(node.scheduler().background());
     state = new SiteState(scratch, options, this::reportDamage);
     replica = Replicas.create(node, state, witness, space);
 

@@ -25,7 +25,7 @@ public final class ByteTable implements AutoCloseable {
   /** A number has at most so many bits, if adding stops soon after the table is out of room. */
   public static final int NUMBER_BITS = 26;
 
-  private static final int MAX_BYTES = 1 << 28;
+  private static final int MAX_BYTES = 1 << 27;
 
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 

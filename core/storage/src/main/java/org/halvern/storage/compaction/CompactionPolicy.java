@@ -113,6 +113,7 @@ public final class CompactionPolicy {
     jobs.removeIf(
         job ->
             job.size() == 1
+                && !job.getFirst().segment().isOutdated
                 && job.getFirst().kills().isEmpty()
                 && droppableRows(job.getFirst(), retention) == 0);
     return jobs;

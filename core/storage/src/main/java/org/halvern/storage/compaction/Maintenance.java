@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.halvern.model.Background;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
@@ -75,7 +76,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
       repeat(this::groupIds, Duration.ZERO);
       repeat(this::flush, TICK);
       repeat(this::verifyTouchedFiles, TICK);
-      repeat(this::compactAsNeeded, TICK);
+      repeat(options.merges().paced(this::compactAsNeeded), TICK);
     }
   }
 
@@ -128,7 +129,8 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
       if (!tails.isEmpty()) {
         try (var rewrite =
             new Rewrite(tails, head.retention(), folder, segmentRows, () -> closing)) {
-          rewrite.copyTails();
+          // Writes wait for a flush, so it never gives way, whichever thread does it.
+          Background.ALONE.paced(rewrite::copyTails).run();
           rewrite.install(head);
           flushes.addAndGet(tails.size());
         }

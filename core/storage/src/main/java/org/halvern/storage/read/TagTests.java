@@ -67,9 +67,16 @@ final class TagTests {
    */
   EventFilter resolve(EventFilter filter, Bound bound, Supplier<Map<String, String>> formTags) {
     Test test = of(filter);
+    EventFilter resolved = resolve(test, bound, formTags);
+    return filter instanceof EventFilter.Measured(Measure.TagNotIn _)
+        ? EventFilter.not(resolved)
+        : resolved;
+  }
+
+  private EventFilter resolve(Test test, Bound bound, Supplier<Map<String, String>> formTags) {
     Map<String, String> ofForm = test.readsForms ? formTags.get() : Map.of();
     if (!test.readsRows) {
-      return FilterResolver.forTags(filter, ofForm, bound);
+      return FilterResolver.forTags(test.filter, ofForm, bound);
     }
     if (test.open.size() == MOST_REMEMBERED) {
       test.open.clear();
@@ -81,7 +88,7 @@ final class TagTests {
     return test.open.computeIfAbsent(
         context,
         _ -> {
-          var open = new InSets(details, filter, test.keys, test.values, context);
+          var open = new InSets(details, test.filter, test.keys, test.values, context);
           heapBytes = IntMath.saturatedAdd(heapBytes, open.heapBytes());
           return new EventFilter.ByRowTags(open);
         });
@@ -95,7 +102,7 @@ final class TagTests {
   private static @Nullable List<String> tagsReadBy(EventFilter test) {
     return switch (test) {
       case EventFilter.Tagged tagged -> List.of(tagged.key);
-      case EventFilter.Measured(Measure.TagNotIn measure) -> List.of(measure.key());
+
       case EventFilter.Measured(Measure.TagNumber measure) -> List.of(measure.key());
       case EventFilter.Measured(Measure.TagOrElse measure) ->
           List.of(measure.key(), measure.other());
@@ -112,7 +119,9 @@ final class TagTests {
 
   /** What one test reads of the segment. */
   private final class Test {
+    /** For a tag that must have none of some values, the opposite. */
     final EventFilter filter;
+
     final @Nullable List<String> tags;
     final int[] keys;
     final boolean readsForms;
@@ -123,8 +132,11 @@ final class TagTests {
 
     final Map<InSets.Context, EventFilter> open = new HashMap<>();
 
-    Test(EventFilter filter) {
-      this.filter = filter;
+    Test(EventFilter asked) {
+      filter =
+          asked instanceof EventFilter.Measured(Measure.TagNotIn(String key, var rejected))
+              ? new EventFilter.Tagged(key, rejected)
+              : asked;
       tags = tagsReadBy(filter);
       IntStream numbers =
           tags == null

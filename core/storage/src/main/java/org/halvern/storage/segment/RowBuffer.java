@@ -133,18 +133,18 @@ public final class RowBuffer implements AutoCloseable {
         : numbered(
             numbers().of(details),
             Dating.of(time, details),
-            details.visit(),
+            visitIds.keyOf(details.visit()),
             Dating.endDistance(time, details.end()));
   }
 
   /**
    * @param kindAndSet from its {@link #numbers}
    */
-  RowRecords.Numbered numbered(long kindAndSet, int dating, String visit, long endDistance) {
+  RowRecords.Numbered numbered(long kindAndSet, int dating, int visitKey, long endDistance) {
     return new RowRecords.Numbered(
         Dating.form(DetailNumbers.kindIn(kindAndSet), dating),
         DetailNumbers.setIn(kindAndSet),
-        visitIds.keyOf(visit),
+        visitKey,
         endDistance);
   }
 

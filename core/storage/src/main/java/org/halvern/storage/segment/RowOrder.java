@@ -18,6 +18,9 @@ final class RowOrder {
   /** A segment is dense when at least one in this many of its slots would be used. */
   private static final int SLOTS_PER_PATIENT_IF_DENSE = 4;
 
+  private static final int GATHER = 128;
+
+  private final int[] gathered = new int[2 * GATHER];
   private final RowBuffer rows;
   private final VisitColumns.@Nullable Writer visits;
   private final List<SeriesTable.Draft> sortedSeries;
@@ -106,12 +109,22 @@ final class RowOrder {
       long[] timeline, int count, int slot, Moments.Writer moments, SeriesPlacer placer) {
     int moment = 0;
     for (int i = 0; i < count; i++) {
+      if (visits != null && i % GATHER == 0) {
+        prefetchRecords(timeline, i, Math.min(i + GATHER, count));
+      }
       long time = KeyIndex.keyOf(timeline[i]);
       if (i == 0 || time != KeyIndex.keyOf(timeline[i - 1])) {
         moment = moments.add(earliest + time);
       }
       placer.place(KeyIndex.rowOf(timeline[i]), slot, moment);
     }
+  }
+
+  private void prefetchRecords(long[] timeline, int from, int to) {
+    for (int i = from; i < to; i++) {
+      gathered[i - from] = rows.recordOf(KeyIndex.rowOf(timeline[i]));
+    }
+    rows.records.prefetch(gathered, to - from);
   }
 
   /** Puts rows, which come in the order of their moments, in their series. */

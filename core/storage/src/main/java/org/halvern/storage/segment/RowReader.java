@@ -15,6 +15,8 @@ public final class RowReader {
   private static final int VARIANTS_KEPT_FOR_MANY_ROWS = 1 << 12;
   private static final int VARIANTS_KEPT_FOR_A_BATCH = 1 << 7;
 
+  private static final int NO_VISIT = -1;
+
   private final Segment segment;
 
   /** Each series passes over all the visits, whose ids would cost a read of the disk every time. */
@@ -24,6 +26,10 @@ public final class RowReader {
   private final @Nullable VariantReader variants;
   private DetailColumns.@Nullable Edges edges;
   private @Nullable DetailCopier copier;
+
+  /** A visit's index above its key in the buffer that the copier serves, or 0. */
+  private long[] visitKeys = {};
+
   private int series;
   private int firstRow;
   private int endRow;
@@ -88,13 +94,14 @@ public final class RowReader {
       DetailNumbers numbers = buffer.numbers();
       if (copier == null || !copier.isFor(numbers)) {
         copier = new DetailCopier(segment.details, numbers);
+        visitKeys = new long[visitIds.length];
       }
       int dating = Objects.requireNonNull(edges).dating(row);
       details =
           buffer.numbered(
               copier.numbersOf(series, row),
               dating,
-              visit(row, patient),
+              visitKey(buffer, row, patient),
               edges.endDistance(row, dating));
     }
     buffer.add(segment.ids.get(row), segment.revision(row), born, kills, patient, bare, details);
@@ -129,17 +136,36 @@ public final class RowReader {
     return variants == null ? Details.NONE : variants.variant(series, row);
   }
 
-  private String visit(int row, int patient) {
+  private int visitKey(RowBuffer buffer, int row, int patient) {
+    int index = visitIndex(row, patient);
+    if (index == NO_VISIT) {
+      return VisitColumns.NONE;
+    }
+    int at = index & (visitKeys.length - 1);
+    if (visitKeys[at] == 0 || visitKeys[at] >>> Integer.SIZE != index) {
+      String id = Objects.requireNonNull(segment.visits).id(index);
+      visitKeys[at] = (long) index << Integer.SIZE | buffer.visitIds.keyOf(id);
+    }
+    return (int) visitKeys[at];
+  }
+
+  private int visitIndex(int row, int patient) {
     VisitColumns visits = visitIds.length == 0 ? null : segment.visits;
     int number = visits == null ? VisitColumns.NONE : (int) visits.numberOfRow.get(row);
-    if (visits == null || number == VisitColumns.NONE) {
+    return visits == null || number == VisitColumns.NONE
+        ? NO_VISIT
+        : visits.indexOf(segment.moments.slotAtOrAfter(patient), number);
+  }
+
+  private String visit(int row, int patient) {
+    int index = visitIndex(row, patient);
+    if (index == NO_VISIT) {
       return "";
     }
-    int index = visits.indexOf(segment.moments.slotAtOrAfter(patient), number);
     int at = index & (visitIds.length - 1);
     String id = visitIds[at];
     if (id == null || visitIndexes[at] != index) {
-      id = visits.id(index);
+      id = Objects.requireNonNull(segment.visits).id(index);
       visitIds[at] = id;
       visitIndexes[at] = index;
     }

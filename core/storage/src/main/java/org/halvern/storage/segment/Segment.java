@@ -2,6 +2,7 @@ package org.halvern.storage.segment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.predicates.IntIntPredicate;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -297,10 +298,29 @@ public final class Segment extends RowSource {
       return !variants.test(Details.NONE) || super.forEachWhere(_ -> true, count, wanted, action);
     }
     var reader = new VariantReader(details, VARIANTS_KEPT);
+    return forEachRow(
+        (number, row) ->
+            !wanted.test(row) || !variants.test(reader.variant(number, row)) || action.test(row));
+  }
+
+  /** It decodes no tags. */
+  @Override
+  public boolean forEachOf(String source, int count, IntPredicate wanted, IntPredicate action) {
+    if (details == null) {
+      return super.forEachOf(source, count, wanted, action);
+    }
+    int value = details.texts.values.find(source);
+    return forEachRow(
+        (number, row) ->
+            details.sourceAt(number, row) != value || !wanted.test(row) || action.test(row));
+  }
+
+  /** Passes on each series and row, until the action returns false. */
+  private boolean forEachRow(IntIntPredicate action) {
     for (int number = 0; number < series.size(); number++) {
       int end = series.firstRow(number + 1);
       for (int row = series.firstRow(number); row < end; row++) {
-        if (wanted.test(row) && variants.test(reader.variant(number, row)) && !action.test(row)) {
+        if (!action.apply(number, row)) {
           return false;
         }
       }

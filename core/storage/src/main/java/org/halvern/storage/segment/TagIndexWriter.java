@@ -3,6 +3,7 @@ package org.halvern.storage.segment;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.ByteTable;
@@ -13,10 +14,10 @@ import org.roaringbitmap.buffer.MutableRoaringBitmap;
 
 /** Writes each key's part of a {@link TagIndex}. */
 final class TagIndexWriter implements AutoCloseable {
-  /** From one series in so many, a bitmap is smaller than entries of the list. */
-  private static final int SERIES_PER_COMMON_HOLDER = 32;
-
+  /** From so many series, a bitmap is smaller than entries of the list. */
   private static final int FEWEST_COMMON_HOLDERS = 32;
+
+  /** Each bitmap takes some heap, and time in every query of its key. */
   private static final int MOST_COMMON = 32;
 
   private static final int KEYS = ConceptTags.KEYS.size();
@@ -106,11 +107,14 @@ final class TagIndexWriter implements AutoCloseable {
   }
 
   private void write(int key, int[] holders, SectionList out) {
-    int fewest = Math.max(FEWEST_COMMON_HOLDERS, seriesCount / SERIES_PER_COMMON_HOLDER);
     int[] common =
         IntStream.range(0, holders.length)
-            .filter(value -> holders[value] >= fewest)
+            .filter(value -> holders[value] >= FEWEST_COMMON_HOLDERS)
+            .boxed()
+            .sorted(Comparator.comparingInt(value -> -holders[value]))
             .limit(MOST_COMMON)
+            .mapToInt(Integer::intValue)
+            .sorted()
             .toArray();
     var bitmaps = new MutableRoaringBitmap[common.length];
     Arrays.setAll(bitmaps, _ -> new MutableRoaringBitmap());

@@ -78,6 +78,11 @@ public abstract class RowSource {
         .allMatch(row -> !wanted.test(row) || !variants.test(variant(row)) || action.test(row));
   }
 
+  /** The same for the rows that name a source. */
+  public boolean forEachOf(String source, int count, IntPredicate wanted, IntPredicate action) {
+    return forEachWhere(variant -> variant.source().equals(source), count, wanted, action);
+  }
+
   /** The row's {@link Details#variant}, which costs no read of the disk. */
   public abstract Details variant(int row);
 

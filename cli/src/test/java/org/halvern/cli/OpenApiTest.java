@@ -10,6 +10,8 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -98,7 +100,7 @@ class OpenApiTest {
     Set<String> served = new TreeSet<>();
     for (String role : List.of("gateway", "site", "ledger")) {
       NODES.get(role).http().endpoints().stream()
-          .filter(route -> !route.path().matches("/|/workbench/.*|/_static/.*"))
+          .filter(route -> !route.path().matches("/|/signed-in|/workbench/.*|/_static/.*"))
           .map(route -> role + " " + route.method() + " " + route.path())
           .forEach(route -> served.add(route.replace('<', '{').replace('>', '}')));
     }
@@ -115,6 +117,7 @@ class OpenApiTest {
     }
     useASite();
     String snapshot = useAGateway();
+    signIn();
     useTheLedger(snapshot);
     for (String role : List.of("site", "ledger")) {
       JsonNode newest = call(200, role, "GET", "/v1/audit?limit=5", null).at("/entries/0/number");
@@ -132,6 +135,35 @@ class OpenApiTest {
     token = "wrong";
     call(401, "gateway", "POST", "/v1/queries", query);
     assertThat(called).containsExactlyElementsOf(operations());
+  }
+
+  private void signIn() throws Exception {
+    try (var issuer = new TestIssuer()) {
+      issuer.nameIn(directory.configFile(), "");
+      while (!call(200, "gateway", "GET", "/v1/sign-in", null).get("offered").asBoolean()) {
+        Thread.sleep(50);
+      }
+      String back = "http://localhost/signed-in";
+      JsonNode trip = call(200, "gateway", "POST", "/v1/sign-in", Map.of("redirectUri", back));
+      String claims =
+          URLEncoder.encode("{\"aud\": \"halvern\", \"groups\": [\"students\"]}", UTF_8);
+      HttpRequest logIn =
+          HttpRequest.newBuilder(URI.create(trip.get("url").asText()))
+              .POST(HttpRequest.BodyPublishers.ofString("username=a&claims=" + claims))
+              .build();
+      String code =
+          HTTP.send(logIn, HttpResponse.BodyHandlers.discarding())
+              .headers()
+              .firstValue("Location")
+              .orElseThrow()
+              .replaceFirst(".*code=([^&]*).*", "$1");
+      call(
+          200,
+          "gateway",
+          "POST",
+          "/v1/sign-in/tokens",
+          Map.of("code", code, "verifier", trip.get("verifier"), "redirectUri", back));
+    }
   }
 
   private void archiveTheTrail() throws Exception {

@@ -119,7 +119,9 @@ public final class TokenCommand {
       name = "revoke",
       description = "Revokes a token for good. It takes 3 s, after which no node accepts it.")
   static final class Revoke extends LedgerCommand {
-    @Parameters(paramLabel = "NAME", description = "The token's name.")
+    @Parameters(
+        paramLabel = "NAME",
+        description = "The token's name, or oidc:SUBJECT to bar a person from signing in.")
     private String name = "";
 
     @Override

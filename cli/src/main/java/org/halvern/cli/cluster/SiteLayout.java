@@ -72,7 +72,7 @@ public final class SiteLayout {
         hosts.remove(replica.host());
       }
     }
-    rewrite(directory, new ClusterConfig(config.id(), config.tls(), hosts, rest));
+    rewrite(directory, config.withLayout(hosts, rest));
   }
 
   /** Writing drops the comments that an operator has added, so the old text is kept. */
@@ -95,6 +95,6 @@ public final class SiteLayout {
       hosts.add(node.host());
       nodes.add(node);
     }
-    return new ClusterConfig(config.id(), config.tls(), List.copyOf(hosts), nodes);
+    return config.withLayout(List.copyOf(hosts), nodes);
   }
 }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 /** Which cluster a command is for, and with which token. */
 public final class ClusterOptions {
   private static final String TOKEN_VARIABLE = "HALVERN_TOKEN";
-  private static final int MAX_TOKEN_FILE_BYTES = 4096;
+  private static final int MAX_TOKEN_FILE_BYTES = 64 << 10;
 
   @Option(names = "--dir", required = true, paramLabel = "D", description = "The cluster's folder.")
   private Path root = Path.of("");
@@ -92,7 +92,7 @@ public final class ClusterOptions {
   }
 
   private static String checked(String text, String source) {
-    if (!text.strip().matches("\\p{Graph}{1,1024}")) {
+    if (!text.strip().matches("\\p{Graph}{1,30000}")) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, source + " does not hold a token");
     }
     return text.strip();

@@ -21,6 +21,7 @@ import org.halvern.gateway.run.PartSender;
 import org.halvern.gateway.run.PartService;
 import org.halvern.gateway.run.RpcPinger;
 import org.halvern.gateway.run.SystemClock;
+import org.halvern.gateway.signin.SignIn;
 import org.halvern.language.Keywords;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.Directories;
@@ -72,6 +73,7 @@ public final class GatewayNode {
         .addTo(node.http());
     new DefinitionRoutes(gateway.coordinator, ledger.definitions(), gateway.memory)
         .addTo(node.http());
+    SignIn.serve(node, ledger.tokens());
     new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node);
     return () -> {
       census.close();

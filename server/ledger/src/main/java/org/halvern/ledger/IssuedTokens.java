@@ -137,6 +137,28 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     return Optional.of(known.holder);
   }
 
+  /**
+   * Refuses a person who has signed in if an admin has barred them, or may have.
+   *
+   * @param afterRebuild the rebuild since which the bars have been made anew, or 0
+   */
+  public void requireUnbarred(String person, int afterRebuild) {
+    Copy current = copy;
+    if (current.lease.passed()) {
+      current = checked(Ledger.TIMEOUT);
+    }
+    if (current.byHash.containsKey(person)) {
+      throw new Refusal(Refusal.Kind.UNAUTHENTICATED, "an admin has revoked your access");
+    } else if (current.epoch != afterRebuild) {
+      throw new Refusal(
+          Refusal.Kind.FORBIDDEN,
+          "the ledger was rebuilt, and may have forgotten whose access was revoked; an admin must"
+              + " revoke it again, and then set signIn.afterRebuild to "
+              + current.epoch);
+    }
+    inUse = Deadline.after(RENEW_WHILE_USED_WITHIN);
+  }
+
   /** By the last copy, however old. */
   boolean listsAsRevoked(TokenName token) {
     Copy last = copy;

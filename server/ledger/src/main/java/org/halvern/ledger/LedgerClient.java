@@ -177,6 +177,10 @@ public final class LedgerClient implements AutoCloseable {
             });
   }
 
+  public IssuedTokens tokens() {
+    return tokens;
+  }
+
   public Snapshots snapshots() {
     return snapshots;
   }

@@ -247,7 +247,7 @@ class HttpTest {
 
   @Test
   void headersPastTheirLimitAreRefused() throws Exception {
-    assertThat(get("/v1/status", "x".repeat(9000)))
+    assertThat(get("/v1/status", "x".repeat(33_000)))
         .startsWith("431")
         .contains("\"retry\":\"never\"");
   }

@@ -969,6 +969,81 @@ paths:
                         effect: {enum: [none, stops_node, stops_writes, stops_queries]}
                   cpuMillis: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in:
+    get:
+      operationId: getSignIn
+      summary: Whether the network has single sign-on.
+      tags: [gateway]
+      security: []
+      responses:
+        "200":
+          description: Whether it has.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [offered]
+                properties:
+                  offered: {type: boolean}
+    post:
+      operationId: beginSignIn
+      summary: Begins the code flow with PKCE. The workbench calls this.
+      tags: [gateway]
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [redirectUri]
+              properties:
+                redirectUri: {type: string}
+                askAgain: {type: boolean, description: Has the issuer ask who is there even if it remembers.}
+      responses:
+        "200":
+          description: Where to send the browser, and what to keep until it is back.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [url, state, verifier]
+                properties:
+                  url: {type: string}
+                  state: {type: string}
+                  verifier: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in/tokens:
+    post:
+      operationId: redeemSignIn
+      summary: Gets an access token from the issuer, for a code or a refresh token.
+      tags: [gateway]
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                code: {type: string}
+                verifier: {type: string}
+                redirectUri: {type: string}
+                refreshToken: {type: string}
+      responses:
+        "200":
+          description: A token to send as the bearer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accessToken, expiresInMs]
+                properties:
+                  accessToken: {type: string}
+                  expiresInMs: {type: integer}
+                  refreshToken: {type: string}
+                  shownName: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/token:
     get:
       operationId: getToken
@@ -1287,7 +1362,8 @@ components:
         sha256: {type: string}
     Token:
       type: object
-      required: [name, roles, state, created, expires, requestsPerMinute]
+      description: A person who is barred from signing in has only the required fields.
+      required: [name, roles, state]
       properties:
         name: {type: string}
         roles: {$ref: "#/components/schemas/Roles"}

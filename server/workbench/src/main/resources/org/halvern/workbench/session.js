@@ -2,6 +2,7 @@
 
 import { asRefusal, identify, persist, token } from "./api.js";
 import { byId } from "./dom.js";
+import * as signIn from "./sign-in.js";
 
 /** Outlasts a token that stops working, so that its holder can still sign out. */
 const NAME_KEY = "halvern.holder";
@@ -34,20 +35,54 @@ export class Session {
     byId("sign-out", HTMLButtonElement).addEventListener("click", () => this.#signOut());
     byId("token-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
+      signIn.forgetGrant();
       const takesOver = event.submitter?.id === "take-over";
       this.#signIn(this.#input.value.trim(), (refusal) => this.#tell(refusal.message), takesOver);
     });
-    // Only a rejection matters here, and every call reports that.
-    setInterval(() => {
+    const offer = byId("sign-in", HTMLButtonElement);
+    offer.addEventListener("click", () => signIn.goToIssuer().catch((e) => this.#explain(e)));
+    persist(signIn.isOffered, new AbortController().signal).then(
+      (isOffered) => offer.toggleAttribute("hidden", !isOffered),
+      () => {},
+    );
+    setInterval(async () => {
+      await this.#renew();
+      // Only a rejection matters here, and every call reports that.
       if (this.holder && !document.hidden) identify(token.get()).catch(() => {});
     }, CHECK_MILLIS);
   }
 
   /** Uses the token that this tab has, or asks for one. */
   resume() {
-    if (!token.get()) return this.ask();
+    if (signIn.hasReturned) {
+      this.#describe("Signing you in…");
+      signIn.redeemCode().then(
+        (secret) => this.#check(secret),
+        (thrown) => this.#explain(thrown),
+      );
+    } else if (token.get()) {
+      signIn.renewIfDue().then((secret) => this.#check(secret ?? token.get()));
+    } else {
+      this.ask();
+    }
+  }
+
+  /** @param {string} secret */
+  #check(secret) {
     this.#describe("Checking your token…");
-    this.#signIn(token.get(), () => this.#describe("Waiting for the cluster…", "light warn"));
+    this.#signIn(secret, () => this.#describe("Waiting for the cluster…", "light warn"));
+  }
+
+  async #renew() {
+    const secret = await signIn.renewIfDue();
+    if (secret && this.holder) token.set(secret);
+    else if (secret) this.#check(secret);
+  }
+
+  /** @param {unknown} thrown */
+  #explain(thrown) {
+    if (!this.holder) this.#describe("Not signed in", "light warn");
+    this.ask(asRefusal(thrown).message);
   }
 
   ask(problem = this.#rejection) {
@@ -95,7 +130,7 @@ export class Session {
     sessionStorage.setItem(NAME_KEY, name);
     if (last !== name) return this.#leave({ name: takesOver ? name : last, takesOver });
     this.#rejection = this.#input.value = "";
-    this.#describe(`Signed in as ${name}`);
+    this.#describe(`Signed in as ${signIn.shownName() ?? name}`);
     this.#dialog.close();
     this.#listener.signedIn(name);
   }
@@ -110,6 +145,7 @@ export class Session {
     this.#rejection = why;
     this.#describe("Your token has stopped working", "light bad");
     this.#listener.rejected();
+    this.#renew();
   }
 
   #signOut() {
@@ -117,6 +153,7 @@ export class Session {
     const warning = "Your token has stopped working, so signing out loses the query in the editor.";
     if (this.#rejection && !confirm(warning)) return;
     token.forget();
+    signIn.forgetGrant();
     sessionStorage.removeItem(NAME_KEY);
     this.#leave({ name });
   }

@@ -73,7 +73,8 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
 
   /** Answers only once every node's lease on the earlier list has run out. */
   private void revoke(Context request, Principal who) throws InterruptedException {
-    String name = name(request);
+    String given = request.pathParam("name");
+    String name = Principal.isPerson(given) ? given : name(request);
     admin.under(RequestKey.of(request)).revokeToken(who.name(), name);
     Deadline leasesEnd = Deadline.after(IssuedTokens.LEASE.plus(LEASE_MARGIN));
     // Any node can then tell if the ledger loses the revocation.
@@ -137,6 +138,9 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
     boolean expired = token.getExpiresMillis() <= System.currentTimeMillis();
     ObjectNode json = Json.MAPPER.createObjectNode().put("name", token.getName());
     token.getRolesList().forEach(json.putArray("roles")::add);
+    if (Principal.isPerson(token.getName())) {
+      return json.put("state", "revoked");
+    }
     return json.put("state", token.getRevoked() ? "revoked" : expired ? "expired" : "valid")
         .put("created", Instant.ofEpochMilli(token.getCreatedMillis()).toString())
         .put("expires", Instant.ofEpochMilli(token.getExpiresMillis()).toString())

@@ -15,6 +15,7 @@ import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.TokenList;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.node.auth.Principal;
 
 /** The tokens that admins have issued, by their hashes. A name or a hash is never used twice. */
 final class TokenTable {
@@ -54,6 +55,7 @@ final class TokenTable {
     if (excess > 0) {
       List<StoredToken> dead =
           all.getTokensList().stream()
+              .filter(old -> !Principal.isPerson(old.getName()))
               .filter(old -> old.getRevoked() || old.getExpiresMillis() <= token.getCreatedMillis())
               .toList();
       if (!mayMakeRoom) {
@@ -109,7 +111,11 @@ final class TokenTable {
         return;
       }
     }
-    throw new Refusal(Refusal.Kind.NOT_FOUND, "no token has that name");
+    if (!Principal.isPerson(name)) {
+      throw new Refusal(Refusal.Kind.NOT_FOUND, "no token has that name");
+    }
+    // A barred person stays on the list for good, with their name in place of a hash.
+    create(StoredToken.newBuilder().setName(name).setHash(name).setRevoked(true).build(), true);
   }
 
   boolean isUnfinished(String name, long question) {
@@ -142,7 +148,9 @@ final class TokenTable {
   /** A token's day starts with its first query after the last one ended, by the ledger's age. */
   void spendQuery(String name, int weight, long ageMillis) {
     StoredToken token = store.get(KeySpace.TOKENS.key(name), StoredToken.parser());
-    if (token == null) {
+    if (Principal.isPerson(name)) {
+      token = StoredToken.getDefaultInstance();
+    } else if (token == null) {
       return;
     }
     byte[] dayEnd = KeySpace.HEAD.key("day's end of token " + name);

@@ -15,6 +15,13 @@ public record Principal(
     String name, List<TokenRole> roles, Optional<Instant> expires, int requestsPerMinute) {
   public static final int DEFAULT_REQUESTS_PER_MINUTE = 300_000;
 
+  /** Begins the name of someone who has signed in. No token's name has a colon. */
+  public static final String PERSON_PREFIX = "oidc:";
+
+  public static boolean isPerson(String name) {
+    return name.matches(PERSON_PREFIX + "[ -~]{1,255}");
+  }
+
   /** The holder of a token that never expires. */
   public static Principal permanent(String name, TokenRole role) {
     return new Principal(name, List.of(role), Optional.empty(), DEFAULT_REQUESTS_PER_MINUTE);

@@ -14,11 +14,22 @@ public final class ClusterConfig {
   private final boolean tls;
   private final List<HostConfig> hosts;
   private final List<NodeConfig> nodes;
+  private final Optional<SignInConfig> signIn;
   private final Map<String, NodeConfig> nodesByName = new LinkedHashMap<>();
   private final Map<String, List<NodeConfig>> replicasBySite = new LinkedHashMap<>();
 
   /** Checks across nodes, such as for clashing ports, are made by {@link ConfigReader}. */
   public ClusterConfig(String id, boolean tls, List<HostConfig> hosts, List<NodeConfig> nodes) {
+    this(id, tls, hosts, nodes, Optional.empty());
+  }
+
+  ClusterConfig(
+      String id,
+      boolean tls,
+      List<HostConfig> hosts,
+      List<NodeConfig> nodes,
+      Optional<SignInConfig> signIn) {
+    this.signIn = signIn;
     this.id = Names.check("cluster id", id);
     this.tls = tls;
     this.hosts = List.copyOf(hosts);
@@ -40,6 +51,14 @@ public final class ClusterConfig {
   /** Whether every port speaks TLS. Always so unless all hosts are loopback. */
   public boolean tls() {
     return tls;
+  }
+
+  public Optional<SignInConfig> signIn() {
+    return signIn;
+  }
+
+  public ClusterConfig withLayout(List<HostConfig> newHosts, List<NodeConfig> newNodes) {
+    return new ClusterConfig(id, tls, newHosts, newNodes, signIn);
   }
 
   public List<HostConfig> hosts() {
@@ -78,11 +97,12 @@ public final class ClusterConfig {
         && id.equals(that.id)
         && tls == that.tls
         && hosts.equals(that.hosts)
-        && nodes.equals(that.nodes);
+        && nodes.equals(that.nodes)
+        && signIn.equals(that.signIn);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(id, tls, hosts, nodes);
+    return Objects.hash(id, tls, hosts, nodes, signIn);
   }
 }

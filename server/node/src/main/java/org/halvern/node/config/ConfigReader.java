@@ -22,7 +22,9 @@ public final class ConfigReader {
   static final int FORMAT_VERSION = 1;
 
   private static final List<String> TOP_KEYS =
-      List.of("version", "cluster", "tls", "hosts", "nodes");
+      List.of("version", "cluster", "tls", "hosts", "nodes", "signIn");
+  private static final List<String> SIGN_IN_KEYS =
+      List.of("issuer", "audience", "clientId", "scope", "roles", "afterRebuild");
   private static final List<String> HOST_KEYS = List.of("name", "address", "bind", "aliases");
   private static final List<String> NODE_KEYS =
       List.of("name", "role", "site", "host", "http", "rpc", "dataDir", "heap", "cores");
@@ -74,9 +76,12 @@ public final class ConfigReader {
     top.list("hosts", HOST_KEYS).forEach(this::addHost);
     top.list("nodes", NODE_KEYS).forEach(this::addNode);
     boolean tls = tls(top);
+    var signIn = top.mapping("signIn", SIGN_IN_KEYS).map(ConfigReader::signIn);
     ClusterConfig cluster =
         top.build(
-            () -> new ClusterConfig(top.text("cluster"), tls, List.copyOf(hosts.values()), nodes));
+            () ->
+                new ClusterConfig(
+                    top.text("cluster"), tls, List.copyOf(hosts.values()), nodes, signIn));
     for (Role needed : List.of(Role.LEDGER, Role.GATEWAY)) {
       if (cluster.nodes(needed).isEmpty()) {
         throw top.error("nodes", "a cluster needs at least one node with role " + needed.label());
@@ -95,6 +100,18 @@ public final class ConfigReader {
       throw top.error("tls", "TLS can be off only when every host is a loopback address");
     }
     return text.equals("true");
+  }
+
+  private static SignInConfig signIn(YamlFields fields) {
+    return fields.build(
+        () ->
+            new SignInConfig(
+                fields.text("issuer"),
+                fields.text("audience"),
+                fields.text("clientId"),
+                fields.optionalText("scope").orElse(SignInConfig.DEFAULT_SCOPE),
+                fields.textsByName("roles"),
+                fields.numberOrZero("afterRebuild")));
   }
 
   private void addHost(YamlFields fields) {

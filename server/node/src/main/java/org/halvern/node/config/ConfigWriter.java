@@ -20,7 +20,21 @@ final class ConfigWriter {
     top.put("tls", cluster.tls());
     top.put("hosts", cluster.hosts().stream().map(ConfigWriter::fields).toList());
     top.put("nodes", cluster.nodes().stream().map(ConfigWriter::fields).toList());
+    cluster.signIn().ifPresent(signIn -> top.put("signIn", fields(signIn)));
     return HEADER + new Dump(DumpSettings.builder().setSplitLines(false).build()).dumpToString(top);
+  }
+
+  private static Map<String, Object> fields(SignInConfig signIn) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("issuer", signIn.issuer());
+    fields.put("audience", signIn.audience());
+    fields.put("clientId", signIn.clientId());
+    fields.put("scope", signIn.scope());
+    fields.put("roles", signIn.roles());
+    if (signIn.afterRebuild() != 0) {
+      fields.put("afterRebuild", signIn.afterRebuild());
+    }
+    return fields;
   }
 
   private static Map<String, Object> fields(HostConfig host) {

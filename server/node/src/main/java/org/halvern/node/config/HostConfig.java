@@ -38,7 +38,11 @@ public record HostConfig(String name, String address, String bind, List<String> 
 
   /** Judged by spelling alone, so that a name server's answer cannot turn TLS off. */
   public boolean isLoopback() {
-    return LOOPBACK.matcher(address).matches() && LOOPBACK.matcher(bind).matches();
+    return isLoopback(address) && isLoopback(bind);
+  }
+
+  static boolean isLoopback(String address) {
+    return LOOPBACK.matcher(address).matches();
   }
 
   /** {@code address:port}, with an IPv6 address in brackets. */

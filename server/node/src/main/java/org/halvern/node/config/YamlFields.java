@@ -1,5 +1,6 @@
 package org.halvern.node.config;
 
+import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,20 @@ final class YamlFields {
     return values.containsKey(key)
         ? items(key).stream().map(item -> scalar(item, "an item of \"" + key + "\"")).toList()
         : List.of();
+  }
+
+  /** A mapping from any names to lists of single values. */
+  Map<String, List<String>> textsByName(String key) {
+    if (!(values.get(key) instanceof MappingNode entries)) {
+      throw error(key, "\"" + key + "\" must hold pairs such as \"name: [a, b]\"");
+    }
+    List<String> names =
+        entries.getValue().stream().map(entry -> scalar(entry.getKeyNode(), "a key")).toList();
+    return Maps.toMap(names, new YamlFields(file, entries, names)::texts);
+  }
+
+  Optional<YamlFields> mapping(String key, List<String> knownKeys) {
+    return Optional.ofNullable(values.get(key)).map(node -> new YamlFields(file, node, knownKeys));
   }
 
   List<YamlFields> list(String key, List<String> knownKeys) {

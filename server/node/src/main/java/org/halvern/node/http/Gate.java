@@ -48,8 +48,11 @@ final class Gate {
     return metrics.counter("halvern.http.denied", "reason", reason);
   }
 
-  void alsoAccept(Authenticator issuedTokens) {
-    issued = issuedTokens;
+  synchronized void alsoAccept(Authenticator more) {
+    Authenticator before = issued;
+    issued =
+        (token, needed) ->
+            before.authenticate(token, needed).or(() -> more.authenticate(token, needed));
   }
 
   Principal admit(Context request, Permission needed, HttpServer.TimeLimit limit)

@@ -159,6 +159,11 @@ public final class HttpServer implements AutoCloseable {
     add(method, endpoint, checked, checked);
   }
 
+  /** An open route that another service sends browsers to, with whatever parameters it likes. */
+  public void landingRoute(String path, Handler handler) {
+    add(HandlerType.GET, new Endpoint("GET", path), handler, handler);
+  }
+
   /** Left alone, Javalin answers HEAD with 200 wherever there is a GET. */
   private synchronized void add(
       HandlerType method, Endpoint endpoint, Handler handler, Handler head) {
@@ -191,7 +196,7 @@ public final class HttpServer implements AutoCloseable {
     return List.copyOf(endpoints);
   }
 
-  /** Sets where a token is looked up if it is not in the node's own files. */
+  /** Adds a place where a token is looked up if it is not in the node's own files. */
   public void alsoAccept(Authenticator issuedTokens) {
     gate.alsoAccept(issuedTokens);
   }
@@ -277,6 +282,7 @@ public final class HttpServer implements AutoCloseable {
   private Connector connector(Server jetty, HttpConfiguration settings) {
     // Or Jetty takes a token for an earlier one of the connection that differs in case.
     settings.setHeaderCacheCaseSensitive(true);
+    settings.setRequestHeaderSize(32 << 10); // An issuer's token may list hundreds of groups.
     settings.setSendServerVersion(false);
     List<ConnectionFactory> protocols = new ArrayList<>();
     if (tls.isPresent()) {

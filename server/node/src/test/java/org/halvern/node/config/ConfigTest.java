@@ -71,6 +71,21 @@ class ConfigTest {
   }
 
   @Test
+  void signInOutlastsANewLayoutAndGrantsNoMoreThanQueries() throws IOException {
+    String text =
+        GOOD
+            + "signIn: {issuer: 'https://x.example', audience: a, clientId: c, roles: {g: [counts], h: [counts], i: [], j: []}}";
+    ClusterConfig cluster = ConfigReader.parse("c.yaml", text);
+    ClusterDirectory directory = new ClusterDirectory(folder);
+    directory.writeConfig(cluster.withLayout(cluster.hosts(), cluster.nodes()));
+    assertThat(directory.readConfig().signIn()).isPresent().isEqualTo(cluster.signIn());
+    assertThatThrownBy(() -> ConfigReader.parse("c.yaml", text.replace("counts", "admin")))
+        .hasMessageStartingWith("c.yaml:14: a group can have only the roles");
+    assertThatThrownBy(() -> ConfigReader.parse("c.yaml", text.replace("https", "http")))
+        .hasMessageContaining("must be an https address");
+  }
+
+  @Test
   void offLoopbackTlsIsOnAndCannotBeTurnedOff() {
     String remote = GOOD.replace("127.0.0.1", "north.example");
     assertThat(ConfigReader.parse("c.yaml", remote).tls()).isTrue();

@@ -1,0 +1,202 @@
+package org.halvern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.cli.common.ExitCode;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+@EnabledIf(
+    value = "org.halvern.cli.Browser#isInstalled",
+    disabledReason = "needs chromium and chromedriver on the path")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SignInTest extends WorkbenchFixture {
+  private static TestIssuer issuer;
+
+  @BeforeAll
+  static void startTheIssuer() throws IOException {
+    issuer = new TestIssuer();
+    issuer.vouchTo(CLUSTER, "");
+  }
+
+  @AfterAll
+  static void stopTheIssuer() throws IOException {
+    issuer.close();
+  }
+
+  private static Run ask(String token, String option) {
+    try {
+      return CLUSTER.run("query", "--token-file", CLUSTER.file("jwt", token), option, BLEEDS);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String refusalOf(String token) {
+    return ask(token, "--json").expect(ExitCode.FAILED).err();
+  }
+
+  private static void logIn(String subject, String group, String moreClaims) {
+    browser.sees("#token-dialog", "Sign in with your organisation");
+    browser.click("Sign in with");
+    Browser.eventually(() -> assertThat(browser.all("[name=username]")).isNotEmpty());
+    assertThat(browser.driver.getCurrentUrl()).contains("code_challenge_method=S256");
+    browser.all("[name=username]").getFirst().sendKeys(subject);
+    browser
+        .all("[name=claims]")
+        .getFirst()
+        .sendKeys("{\"aud\": \"halvern\", \"groups\": [\"%s\"] %s}".formatted(group, moreClaims));
+    browser.all("[type=submit]").getFirst().click();
+  }
+
+  private static void signOut() {
+    browser.click("Signed in as");
+    browser.click("Sign out");
+    browser.sees("#show-token", "Enter a token");
+  }
+
+  @Test
+  void groupsGiveRolesAndTheTrailNamesTheSubject() {
+    String student = issuer.token("s|1", "students", "chess");
+    assertThat(ask(student, "--json").succeeded().out()).contains("\"blurred\":true");
+    assertThat(ask(student, "--members").expect(ExitCode.FAILED).err()).contains("may not see");
+    String[] many =
+        IntStream.range(0, 300)
+            .mapToObj(i -> i == 0 ? "analysts" : "%036d".formatted(i))
+            .toArray(String[]::new);
+    assertThat(ask(issuer.token("many", many), "--json").succeeded().out())
+        .contains("\"count\":25");
+    assertThat(refusalOf(issuer.token("guest", "chess", "admin"))).contains("none of your groups");
+    assertThat(CLUSTER.run("audit", "--who", "oidc:s|1").succeeded().out()).contains("RXNORM:1");
+  }
+
+  @Test
+  void expiredForgedAndForeignTokensAreRefused() {
+    List<String> own = Splitter.on('.').splitToList(issuer.token("a", "students"));
+    String better = Splitter.on('.').splitToList(issuer.token("a", "analysts")).get(1);
+    String none =
+        Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString("{\"alg\":\"none\"}".getBytes(UTF_8));
+    for (String token :
+        List.of(
+            issuer.token("main", "a", TestIssuer.AUDIENCE, -1, "analysts"),
+            issuer.token("main", "a", "payroll", 3600, "analysts"),
+            issuer.token("other", "a", TestIssuer.AUDIENCE, 3600, "analysts"),
+            issuer.token("third", "a", TestIssuer.AUDIENCE, 3600, "analysts"),
+            issuer.token("fourth", "a", TestIssuer.AUDIENCE, 3600, "analysts"),
+            issuer.token("two\nlines", "analysts"),
+            own.get(0) + "." + better + "." + own.get(2),
+            none + "." + better + ".",
+            "a.b.c")) {
+      assertThat(refusalOf(token)).contains("this sign-in is not valid");
+    }
+  }
+
+  @Test
+  void signingInAgainGainsNoQueries() throws IOException {
+    String fiftyRows = "\"W\"" + " AND NOT \"NONE\"".repeat(49);
+    for (int spent = 0; spent < 500; spent += 10) {
+      var token = CLUSTER.file("jwt", issuer.token("keen", "students"));
+      CLUSTER.run("query", "--token-file", token, "--attrition", fiftyRows).succeeded();
+    }
+    assertThat(refusalOf(issuer.token("keen", "students"))).contains("its 500 queries for the day");
+  }
+
+  @Test
+  void aRevokedPersonCannotSignInAgain() {
+    for (String subject : List.of("plain", "a/b+c= d%2F\\;e")) {
+      ask(issuer.token(subject, "analysts"), "--json").succeeded();
+      CLUSTER.run("token revoke", "oidc:" + subject).succeeded();
+      assertThat(refusalOf(issuer.token(subject, "analysts"))).contains("revoked your access");
+    }
+    assertThat(CLUSTER.run("token list").succeeded().out()).containsPattern("oidc:plain +revoked");
+  }
+
+  @Test
+  void aLinkRunsAfterSigningInAndTheTokenIsRenewed() {
+    browser.run(BLEEDS);
+    browser.sees(".count", "25");
+    String link = browser.driver.getCurrentUrl();
+    signOut();
+    browser.driver.get(link);
+    logIn("reader", "analysts", ", \"name\": \"" + MARKUP + "\"");
+    browser.sees("#show-token", "Signed in as " + MARKUP);
+    browser.sees(".count", "25");
+    assertThat(browser.driver.getCurrentUrl()).doesNotContain("code=");
+
+    // As after a night's sleep.
+    browser.driver.executeScript(
+        """
+        const grant = JSON.parse(sessionStorage.getItem("halvern.grant"));
+        sessionStorage.setItem("halvern.grant", JSON.stringify({ ...grant, renewAt: 0 }));
+        sessionStorage.setItem("halvern.token", "ex.pir.ed");
+        """);
+    Browser.eventually(
+        () ->
+            assertThat(
+                    String.valueOf(
+                        browser.driver.executeScript("return sessionStorage['halvern.token']")))
+                .startsWith("ey"));
+    browser.run("\"RXNORM:1\"");
+    browser.sees(".count", "40");
+
+    signOut();
+    assertThat(browser.driver.executeScript("return sessionStorage['halvern.grant']")).isNull();
+    browser.sees("#token-dialog", "Sign in with");
+    browser.click("Sign in with");
+    Browser.eventually(() -> assertThat(browser.driver.getCurrentUrl()).contains("prompt=login"));
+  }
+
+  @Test
+  void thePageSaysWhyASignInFailed() {
+    signOut();
+    logIn("guest", "chess", "");
+    browser.sees("#token-problem", "None of your groups has a role");
+    browser.driver.get(page + "signed-in?code=planted&state=other");
+    browser.sees("#token-problem", "was not begun in this tab");
+  }
+
+  @Test
+  void keysServeWhileTheIssuerIsDown() throws IOException {
+    browser.driver.get("about:blank"); // It would log the outage.
+    String token;
+    try (var second = new TestIssuer()) {
+      second.vouchTo(CLUSTER, "");
+      token = second.token("b", "analysts");
+    }
+    try {
+      ask(token, "--json").succeeded();
+      CLUSTER.run("restart", "--node", "gateway-1", "--allow-outage").succeeded();
+      assertThat(refusalOf(token)).contains("signs people in does not answer");
+    } finally {
+      issuer.vouchTo(CLUSTER, "");
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void nobodySignsInAfterARebuildUntilAnAdminSaysSo() throws IOException {
+    browser.driver.get("about:blank"); // It would log the outage.
+    CLUSTER.run("token revoke", "oidc:barred").succeeded();
+    CLUSTER.run("rebuild-ledger").succeeded();
+    Browser.eventually(
+        () ->
+            assertThat(refusalOf(issuer.token("c", "analysts")))
+                .contains("set signIn.afterRebuild to 1"));
+    issuer.vouchTo(CLUSTER, "afterRebuild: 1");
+    assertThat(refusalOf(issuer.token("barred", "analysts"))).contains("revoked your access");
+  }
+}

@@ -1,0 +1,67 @@
+package org.halvern.cli;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import no.nav.security.mock.oauth2.MockOAuth2Server;
+import no.nav.security.mock.oauth2.OAuth2Config;
+
+/** An OpenID Connect issuer on loopback, whose page lets anyone in under any name. */
+final class TestIssuer implements AutoCloseable {
+  static final String AUDIENCE = "halvern";
+
+  /** The library's own page loads fonts from the internet. */
+  private static final String PAGE =
+      "<!doctype html><link rel=icon href=data:,><form method=post><input name=username><input name=claims><input type=submit></form>";
+
+  private final Path page = Files.writeString(Files.createTempFile("login", ".html"), PAGE);
+  private final MockOAuth2Server server =
+      new MockOAuth2Server(new OAuth2Config(true, page.toString()));
+
+  TestIssuer() throws IOException {
+    server.start(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  String token(String subject, String... groups) {
+    return token("main", subject, AUDIENCE, 3600, groups);
+  }
+
+  String token(String realm, String subject, String audience, long seconds, String... groups) {
+    return server
+        .issueToken(realm, subject, audience, Map.of("groups", List.of(groups)), seconds)
+        .serialize();
+  }
+
+  /** Returns once the gateway has this issuer's keys. */
+  void vouchTo(TestCluster cluster, String moreSettings) throws IOException {
+    nameIn(cluster.directory().configFile(), moreSettings);
+    Path token = cluster.file("first.token", token("first", "analysts"));
+    Browser.eventually(() -> cluster.run("query", "--token-file", token, "\"x\"").succeeded());
+  }
+
+  void nameIn(Path file, String moreSettings) throws IOException {
+    String section =
+        """
+        signIn:
+          issuer: %s
+          audience: %s
+          clientId: workbench
+          roles: {students: [counts], analysts: [members, sites]}
+          %s
+        """
+            .formatted(server.issuerUrl("main"), AUDIENCE, moreSettings);
+    String text = Files.readString(file).replaceFirst("(?s)signIn:.*", "") + section;
+    Files.move(Files.writeString(file.resolveSibling("edited.yaml"), text), file, ATOMIC_MOVE);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.shutdown();
+    Files.delete(page);
+  }
+}

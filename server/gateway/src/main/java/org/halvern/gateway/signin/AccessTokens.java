@@ -1,0 +1,87 @@
+package org.halvern.gateway.signin;
+
+import com.google.common.collect.Sets;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.auth.TokenRole;
+import org.halvern.node.config.SignInConfig;
+
+/** Checks an issuer's JWT access tokens, and says whom they stand for. */
+record AccessTokens(SignInConfig config, IssuerClient issuer) {
+  private static final Set<JWSAlgorithm> ALGORITHMS =
+      Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC);
+
+  /** Refuses with 401 unless the signature, issuer, audience and times are right. */
+  JWTClaimsSet verify(String token) {
+    var processor = new DefaultJWTProcessor<SecurityContext>();
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(
+        new JWSVerificationKeySelector<>(ALGORITHMS, (wanted, _) -> issuer.keys(wanted)));
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(
+            config.audience(),
+            new JWTClaimsSet.Builder().issuer(config.issuer()).build(),
+            Set.of("sub", "exp")));
+    JWTClaimsSet claims;
+    try {
+      claims = processor.process(token, null);
+    } catch (ParseException | BadJOSEException | JOSEException e) {
+      throw invalid(String.valueOf(e.getMessage()));
+    }
+    // The library allows a minute more, and takes a claim that is null as present.
+    if (claims.getExpirationTime() == null || !expiry(claims).isAfter(Instant.now())) {
+      throw invalid("it has expired");
+    } else if (claims.getSubject() == null || !Principal.isPerson(name(claims))) {
+      throw invalid("its subject is not 1 to 255 ASCII characters");
+    }
+    return claims;
+  }
+
+  /** Refuses with 403 if none of their groups has a role. */
+  Principal holder(JWTClaimsSet claims) {
+    Object groups = claims.getClaim("groups");
+    List<TokenRole> roles =
+        (groups instanceof List<?> list ? list.stream() : Stream.ofNullable(groups))
+            .filter(String.class::isInstance)
+            .flatMap(group -> config.roles().getOrDefault((String) group, List.of()).stream())
+            .distinct()
+            .flatMap(role -> TokenRole.parse(role).stream())
+            .toList();
+    if (roles.isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.FORBIDDEN, "none of your groups has a role in this network; ask an admin");
+    }
+    return new Principal(
+        name(claims), roles, Optional.of(expiry(claims)), Principal.DEFAULT_REQUESTS_PER_MINUTE);
+  }
+
+  private static String name(JWTClaimsSet claims) {
+    return Principal.PERSON_PREFIX + claims.getSubject();
+  }
+
+  private static Instant expiry(JWTClaimsSet claims) {
+    return claims.getExpirationTime().toInstant();
+  }
+
+  private static Refusal invalid(String why) {
+    return new Refusal(Refusal.Kind.UNAUTHENTICATED, "this sign-in is not valid: " + why);
+  }
+}

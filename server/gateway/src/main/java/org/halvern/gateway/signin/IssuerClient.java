@@ -1,0 +1,144 @@
+package org.halvern.gateway.signin;
+
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
+import com.nimbusds.oauth2.sdk.ErrorObject;
+import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.TokenResponse;
+import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.id.Issuer;
+import com.nimbusds.oauth2.sdk.token.Tokens;
+import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
+import org.halvern.node.config.SignInConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Every call to one issuer. Each refuses with 503 if the issuer does not answer. */
+final class IssuerClient {
+  private static final Logger LOG = LoggerFactory.getLogger(IssuerClient.class);
+  private static final String AWAY = "the service that signs people in does not answer";
+  private static final int TIMEOUT_MILLIS = 3000;
+  private static final int MOST_KEY_BYTES = 1 << 20;
+  private static final Duration KEYS_SERVE = Duration.ofDays(1);
+
+  /** Anyone can cause these calls, so their rate and number are bounded. */
+  private static final Duration SPACING = Duration.ofSeconds(5);
+
+  private static final int MOST_EXCHANGES = 64;
+
+  private record Endpoints(URI authorization, URI token, JWKSource<SecurityContext> keys) {}
+
+  final String issuer;
+  private final Semaphore exchanges = new Semaphore(MOST_EXCHANGES);
+  private CompletableFuture<Endpoints> discovery = CompletableFuture.failedFuture(away());
+  private Deadline nextDiscovery = Deadline.now();
+
+  IssuerClient(String issuer) {
+    this.issuer = issuer;
+  }
+
+  URI authorizationEndpoint() {
+    return endpoints().authorization;
+  }
+
+  List<JWK> keys(JWKSelector wanted) {
+    JWKSource<SecurityContext> keys = endpoints().keys;
+    try {
+      try {
+        return keys.get(wanted, null);
+      } catch (RateLimitReachedException justAsked) {
+        // The issuer has no such key, provided that it has answered at all.
+        var _ = keys.get(new JWKSelector(new JWKMatcher.Builder().build()), null);
+        return List.of();
+      }
+    } catch (KeySourceException e) {
+      throw away();
+    }
+  }
+
+  Tokens exchange(String clientId, AuthorizationGrant grant) {
+    HTTPRequest request =
+        new TokenRequest.Builder(endpoints().token, new ClientID(clientId), grant)
+            .build()
+            .toHTTPRequest();
+    request.setConnectTimeout(TIMEOUT_MILLIS);
+    request.setReadTimeout(2 * TIMEOUT_MILLIS);
+    request.setFollowRedirects(false);
+    if (!exchanges.tryAcquire()) {
+      throw away();
+    }
+    try {
+      TokenResponse response = TokenResponse.parse(request.send());
+      if (response.indicatesSuccess()) {
+        return response.toSuccessResponse().getTokens();
+      }
+      ErrorObject error = response.toErrorResponse().getErrorObject();
+      throw error.getHTTPStatusCode() >= 500
+          ? away()
+          : new Refusal(
+              Refusal.Kind.UNAUTHENTICATED, "the issuer refused the sign-in: " + error.getCode());
+    } catch (IOException | GeneralException e) {
+      throw away();
+    } finally {
+      exchanges.release();
+    }
+  }
+
+  private Endpoints endpoints() {
+    return Deadline.after(Duration.ofMillis(2 * TIMEOUT_MILLIS)).await(discovery().copy(), AWAY);
+  }
+
+  private synchronized CompletableFuture<Endpoints> discovery() {
+    if (discovery.isCompletedExceptionally() && nextDiscovery.passed()) {
+      nextDiscovery = Deadline.after(SPACING);
+      discovery = CompletableFuture.supplyAsync(this::discover, Thread::startVirtualThread);
+    }
+    return discovery;
+  }
+
+  private Endpoints discover() {
+    try {
+      var found = OIDCProviderMetadata.resolve(new Issuer(issuer), TIMEOUT_MILLIS, TIMEOUT_MILLIS);
+      URI authorization = found.getAuthorizationEndpointURI();
+      URI token = found.getTokenEndpointURI();
+      if (!Stream.of(authorization, token, found.getJWKSetURI())
+          .allMatch(address -> address != null && SignInConfig.isProtected(address))) {
+        throw new IOException("one of its endpoints is missing, or is not https");
+      }
+      var retriever = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_KEY_BYTES);
+      return new Endpoints(
+          authorization,
+          token,
+          JWKSourceBuilder.create(found.getJWKSetURI().toURL(), retriever)
+              .rateLimited(SPACING.toMillis())
+              .outageTolerant(KEYS_SERVE.toMillis())
+              .build());
+    } catch (IOException | GeneralException e) {
+      LOG.warn("Cannot use the issuer {}: {}", issuer, e.toString());
+      throw away();
+    }
+  }
+
+  private static Refusal away() {
+    return new Refusal(Refusal.Kind.UNAVAILABLE, AWAY);
+  }
+}

@@ -1,0 +1,54 @@
+package org.halvern.gateway.signin;
+
+import com.google.common.base.CharMatcher;
+import java.util.Optional;
+import org.halvern.ledger.IssuedTokens;
+import org.halvern.node.NodeContext;
+import org.halvern.node.auth.Authenticator;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the people whom the configured issuer vouches for, unless an admin has barred them. */
+public final class SignIn implements Authenticator {
+  private final NodeContext node;
+  private final IssuedTokens issued;
+  private @Nullable IssuerClient client;
+
+  private SignIn(NodeContext node, IssuedTokens issued) {
+    this.node = node;
+    this.issued = issued;
+  }
+
+  public static void serve(NodeContext node, IssuedTokens issued) {
+    var signIn = new SignIn(node, issued);
+    node.http().alsoAccept(signIn);
+    new SignInRoutes(signIn::configured).addTo(node.http());
+  }
+
+  @Override
+  public Optional<Principal> authenticate(String token, Permission needed) {
+    if (CharMatcher.is('.').countIn(token) != 2) {
+      return Optional.empty();
+    }
+    return configured()
+        .map(
+            tokens -> {
+              Principal person = tokens.holder(tokens.verify(token));
+              issued.requireUnbarred(person.name(), tokens.config().afterRebuild());
+              return person;
+            });
+  }
+
+  private Optional<AccessTokens> configured() {
+    return node.cluster().signIn().map(config -> new AccessTokens(config, client(config.issuer())));
+  }
+
+  /** Its keys outlast a change of the other settings. */
+  private synchronized IssuerClient client(String issuer) {
+    if (client == null || !client.issuer.equals(issuer)) {
+      client = new IssuerClient(issuer);
+    }
+    return client;
+  }
+}

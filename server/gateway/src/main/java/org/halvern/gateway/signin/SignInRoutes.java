@@ -1,0 +1,144 @@
+package org.halvern.gateway.signin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.oauth2.sdk.AuthorizationCode;
+import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
+import com.nimbusds.oauth2.sdk.AuthorizationRequest;
+import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
+import com.nimbusds.oauth2.sdk.ResponseType;
+import com.nimbusds.oauth2.sdk.Scope;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.oauth2.sdk.token.RefreshToken;
+import com.nimbusds.oauth2.sdk.token.Tokens;
+import com.nimbusds.openid.connect.sdk.Prompt;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.SignInConfig;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.http.Json;
+
+/**
+ * The code flow with PKCE, for the workbench. The page keeps the state and the verifier, and talks
+ * only to its gateway, so the issuer need not allow calls from browsers.
+ */
+record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
+  private static final int MAX_BODY_BYTES = 32 << 10;
+
+  void addTo(HttpServer http) {
+    http.openRoute(
+        HandlerType.GET,
+        "/v1/sign-in",
+        request -> Json.send(request, 200, Map.of("offered", configured.get().isPresent())));
+    http.openRoute(HandlerType.POST, "/v1/sign-in", this::begin);
+    http.openRoute(HandlerType.POST, "/v1/sign-in/tokens", this::redeem);
+    http.landingRoute(
+        "/signed-in",
+        request -> request.redirect("/#signed-in&" + Strings.nullToEmpty(request.queryString())));
+  }
+
+  private void begin(Context request) throws IOException {
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("redirectUri", "askAgain"));
+    AccessTokens tokens = tokens();
+    SignInConfig config = tokens.config();
+    var state = new State();
+    var verifier = new CodeVerifier();
+    var question =
+        new AuthorizationRequest.Builder(ResponseType.CODE, new ClientID(config.clientId()))
+            .redirectionURI(redirectUri(body))
+            .endpointURI(tokens.issuer().authorizationEndpoint())
+            .scope(Scope.parse(config.scope()))
+            .customParameter("audience", config.audience())
+            .state(state)
+            .codeChallenge(verifier, CodeChallengeMethod.S256);
+    if (body.path("askAgain").booleanValue()) {
+      question.prompt(new Prompt(Prompt.Type.LOGIN));
+    }
+    sendSecret(
+        request,
+        Json.MAPPER
+            .createObjectNode()
+            .put("url", question.build().toURI().toString())
+            .put("state", state.getValue())
+            .put("verifier", verifier.getValue()));
+  }
+
+  private void redeem(Context request) throws IOException {
+    JsonNode body =
+        Json.readObject(
+            request, MAX_BODY_BYTES, List.of("code", "verifier", "redirectUri", "refreshToken"));
+    AccessTokens tokens = tokens();
+    Tokens given = tokens.issuer().exchange(tokens.config().clientId(), grant(body));
+    JWTClaimsSet claims = tokens.verify(given.getAccessToken().getValue());
+    Duration life = Duration.between(Instant.now(), tokens.holder(claims).expires().orElseThrow());
+    ObjectNode reply =
+        Json.MAPPER
+            .createObjectNode()
+            .put("accessToken", given.getAccessToken().getValue())
+            .put("expiresInMs", life.toMillis());
+    if (given.getRefreshToken() != null) {
+      reply.put("refreshToken", given.getRefreshToken().getValue());
+    }
+    Stream.of("name", "preferred_username", "email")
+        .map(claims::getClaim)
+        .filter(String.class::isInstance)
+        .findFirst()
+        .ifPresent(name -> reply.put("shownName", (String) name));
+    sendSecret(request, reply);
+  }
+
+  private static AuthorizationGrant grant(JsonNode body) {
+    if (body.has("refreshToken")) {
+      return new RefreshTokenGrant(new RefreshToken(text(body, "refreshToken")));
+    }
+    var code = new AuthorizationCode(text(body, "code"));
+    try {
+      return new AuthorizationCodeGrant(
+          code, redirectUri(body), new CodeVerifier(text(body, "verifier")));
+    } catch (IllegalArgumentException e) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "\"verifier\" is not one that a gateway gave");
+    }
+  }
+
+  private static URI redirectUri(JsonNode body) {
+    try {
+      return new URI(text(body, "redirectUri"));
+    } catch (URISyntaxException e) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "\"redirectUri\" must be an address");
+    }
+  }
+
+  private static String text(JsonNode body, String field) {
+    if (!body.path(field).isTextual() || body.path(field).asText().trim().isBlank()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "\"" + field + "\" must be text");
+    }
+    return body.path(field).asText();
+  }
+
+  private AccessTokens tokens() {
+    return configured
+        .get()
+        .orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "this network has no sign-on"));
+  }
+
+  private static void sendSecret(Context request, ObjectNode body) {
+    Json.send(request.header("Cache-Control", "no-store"), 200, body);
+  }
+}

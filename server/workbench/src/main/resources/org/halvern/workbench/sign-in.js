@@ -1,0 +1,122 @@
+// Single sign-on: the trip to the issuer and back, and renewing the token that it gave.
+
+import { Refusal } from "./api.js";
+
+const TRIP_KEY = "halvern.trip";
+const GRANT_KEY = "halvern.grant";
+
+/** Shared by all tabs, so that the next person is asked who they are in any of them. */
+const SIGNED_OUT_KEY = "halvern.signed-out";
+
+const TIMEOUT_MILLIS = 15_000;
+
+/** @typedef {{refreshToken?: string, renewAt: number, shownName?: string}} Grant */
+
+/** Taken as this module loads, so that the rest of the page sees the link that it was left at. */
+const arrival = takeArrival();
+
+export const hasReturned = arrival !== undefined;
+
+function takeArrival() {
+  const answer = new URLSearchParams(location.hash.slice(1));
+  if (!answer.has("signed-in")) return undefined;
+  const trip = JSON.parse(sessionStorage.getItem(TRIP_KEY) ?? "{}");
+  sessionStorage.removeItem(TRIP_KEY);
+  history.replaceState(null, "", location.pathname + (trip.hash ?? ""));
+  return { answer, trip };
+}
+
+/**
+ * @param {string} path
+ * @param {Record<string, unknown>} [body]
+ */
+async function call(path, body) {
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    headers: { "Content-Type": "application/json" },
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+  });
+  const reply = await response.json();
+  if (!response.ok) throw new Refusal(response.status, reply);
+  return reply;
+}
+
+function redirectUri() {
+  return `${location.origin}/signed-in`;
+}
+
+/** @returns {Promise<boolean>} */
+export async function isOffered() {
+  return (await call("/v1/sign-in")).offered;
+}
+
+export async function goToIssuer() {
+  const askAgain = localStorage.getItem(SIGNED_OUT_KEY) !== null;
+  const { url, ...trip } = await call("/v1/sign-in", { redirectUri: redirectUri(), askAgain });
+  sessionStorage.setItem(TRIP_KEY, JSON.stringify({ ...trip, hash: location.hash }));
+  location.assign(url);
+}
+
+/** The access token for the code that the issuer has sent the browser back with. */
+export async function redeemCode() {
+  if (!arrival?.trip.state || arrival.answer.get("state") !== arrival.trip.state) {
+    throw new Refusal(401, { error: "this sign-in was not begun in this tab; try again" });
+  }
+  const code = arrival.answer.get("code");
+  if (!code) {
+    const why = arrival.answer.get("error_description") ?? arrival.answer.get("error");
+    throw new Refusal(401, { error: `the issuer refused the sign-in: ${why}` });
+  }
+  const body = { code, verifier: arrival.trip.verifier, redirectUri: redirectUri() };
+  const reply = await call("/v1/sign-in/tokens", body);
+  localStorage.removeItem(SIGNED_OUT_KEY);
+  return keep(reply);
+}
+
+/** @param {{accessToken: string, expiresInMs: number}} reply */
+function keep({ accessToken, expiresInMs, ...rest }) {
+  const renewAt = Date.now() + expiresInMs / 2;
+  sessionStorage.setItem(GRANT_KEY, JSON.stringify({ ...rest, renewAt }));
+  return accessToken;
+}
+
+/** @returns {Grant | null} */
+function grant() {
+  return JSON.parse(sessionStorage.getItem(GRANT_KEY) ?? "null");
+}
+
+export function shownName() {
+  return grant()?.shownName;
+}
+
+/** A refresh token may work only once. @type {Promise<string | undefined> | undefined} */
+let renewal;
+
+/** A new access token, if the last is half used and the issuer gives one. */
+export function renewIfDue() {
+  renewal ??= renew().finally(() => {
+    renewal = undefined;
+  });
+  return renewal;
+}
+
+async function renew() {
+  const { refreshToken, renewAt = 0 } = grant() ?? {};
+  if (!refreshToken || Date.now() < renewAt) return undefined;
+  const isStillWanted = () => grant()?.refreshToken === refreshToken;
+  try {
+    const reply = await call("/v1/sign-in/tokens", { refreshToken });
+    return isStillWanted() ? keep({ refreshToken, ...reply }) : undefined;
+  } catch (thrown) {
+    if (thrown instanceof Refusal && thrown.status < 500 && isStillWanted()) {
+      sessionStorage.setItem(GRANT_KEY, JSON.stringify({ ...grant(), refreshToken: undefined }));
+    }
+    return undefined;
+  }
+}
+
+export function forgetGrant() {
+  if (grant()) localStorage.setItem(SIGNED_OUT_KEY, "");
+  sessionStorage.removeItem(GRANT_KEY);
+}

@@ -209,6 +209,12 @@
         <artifactId>hppc</artifactId>
         <version>0.10.0</version>
       </dependency>
+      <!-- Javalin's version, which the tests' issuer would otherwise replace in the manifest. -->
+      <dependency>
+        <groupId>org.jetbrains.kotlin</groupId>
+        <artifactId>kotlin-stdlib</artifactId>
+        <version>2.2.20</version>
+      </dependency>
       <dependency>
         <groupId>com.nimbusds</groupId>
         <artifactId>oauth2-oidc-sdk</artifactId>

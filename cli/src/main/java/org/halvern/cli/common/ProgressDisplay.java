@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -25,6 +26,7 @@ public final class ProgressDisplay implements AutoCloseable {
   private static final int WIDTH = 79;
 
   private final LongAdder done = new LongAdder();
+  private volatile LongSupplier doneElsewhere = () -> 0;
   private final Thread drawer;
   private String shown = "";
 
@@ -39,6 +41,11 @@ public final class ProgressDisplay implements AutoCloseable {
     return new ProgressDisplay(err, task, total, _ -> {});
   }
 
+  /** For steps that mean nothing to the user, which it shows as hundredths. */
+  public static ProgressDisplay ofShare(PrintWriter err, String task, long steps) {
+    return new ProgressDisplay(err, task, steps, bar -> bar.setUnit("", Math.max(1, steps / 100)));
+  }
+
   public static ProgressDisplay ofBytes(PrintWriter err, String task, long totalBytes) {
     return new ProgressDisplay(err, task, totalBytes, bar -> bar.setUnit(" MB", 1_000_000));
   }
@@ -46,6 +53,11 @@ public final class ProgressDisplay implements AutoCloseable {
   /** Adds to what is done; a negative amount takes back work that must be repeated. */
   public void add(long amount) {
     done.add(amount);
+  }
+
+  /** Adds what others have done. It is asked only while the bar shows. */
+  public void follow(LongSupplier amount) {
+    doneElsewhere = amount;
   }
 
   private void paint(PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
@@ -64,12 +76,12 @@ public final class ProgressDisplay implements AutoCloseable {
       unit.accept(builder);
       bar = builder.build();
       while (true) {
-        bar.stepTo(done.sum());
-        Thread.sleep(100);
+        bar.stepTo(done.sum() + doneElsewhere.getAsLong());
+        Thread.sleep(PERIOD.dividedBy(4));
       }
     } catch (InterruptedException closed) {
       if (bar != null) {
-        bar.stepTo(done.sum()).close();
+        bar.stepTo(done.sum() + doneElsewhere.getAsLong()).close();
         err.append(TERMINAL ? "\n" : "").flush();
       }
     }

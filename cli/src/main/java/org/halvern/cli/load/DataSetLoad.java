@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.halvern.cli.common.NetworkVocabulary;
-import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.EventSink;
+import org.halvern.formats.EventStream;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Intake;
@@ -30,8 +30,8 @@ import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a data set: reads all of it before anything is sent, so that a bad row saves nothing, and
- * then saves each site's share whole.
+ * Loads a data set: reads all of it before any site has its whole share, so that a bad row saves
+ * nothing, and then saves each site's share whole.
  */
 record DataSetLoad(
     HalvernClient client,
@@ -144,20 +144,21 @@ record DataSetLoad(
       throws IOException {
     List<List<EventSink>> sinks = new ArrayList<>();
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
-    while (sinks.size() < Math.clamp(mostWriters / shares.size(), 1, Pipeline.WORKERS)) {
+    int threads = Math.min(Pipeline.WORKERS, 1 + EventStream.MAX_MORE_WRITERS);
+    while (sinks.size() < Math.clamp(mostWriters / shares.size(), 1, threads)) {
       sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
     }
-    try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
+    try (var progress = new ReadingProgress(err)) {
       Terms terms =
           options.terms(
               seed, new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()));
-      var intake = new Intake(sinks, terms, rows, () -> progress.add(1));
+      var intake = new Intake(sinks, terms, rows, progress);
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {
         intake.visitMap().read(visitFile, notation);
       }
-      if (shares.size() == 1) {
-        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake)));
+      if (shares.size() <= JointSave.SITES_AT_ONCE) {
+        intake.whenRead(() -> shares.forEach(share -> share.startLoad(orderFor(data, intake))));
       }
       data.read(notation, intake);
       ids.ask();

@@ -40,7 +40,7 @@ import org.halvern.model.Refusal;
 final class JointSave {
   static final String NOTHING_SAVED = "Nothing of this data set was saved.";
 
-  private static final int SITES_AT_ONCE = 4;
+  static final int SITES_AT_ONCE = 4;
   private static final int SECONDS_BETWEEN_RENEWALS = 60;
 
   private final List<SiteShare> shares;
@@ -127,17 +127,28 @@ final class JointSave {
 
   private void send(LoadOrder order) {
     List<LeftRow> left = List.copyOf(told);
-    atEach(
-        "Sending to sites",
-        unsaved().stream().filter(share -> !held.containsKey(share)).toList(),
-        share -> {
-          HeldLoad load = share.hold(order.withLeftElsewhere(left));
-          if (load.hasCounted()) {
-            saved.put(share, load.report());
-          } else {
-            held.put(share, load);
-          }
-        });
+    List<SiteShare> unsent = unsaved().stream().filter(share -> !held.containsKey(share)).toList();
+    Set<SiteShare> ended = ConcurrentHashMap.newKeySet();
+    try (var progress =
+        ProgressDisplay.ofShare(
+            err, "Storing at the sites", unsent.stream().mapToLong(SiteShare::allSteps).sum())) {
+      progress.follow(
+          () ->
+              unsent.stream()
+                  .mapToLong(share -> ended.contains(share) ? share.allSteps() : share.stepsDone())
+                  .sum());
+      atEach(
+          unsent,
+          ended::add,
+          share -> {
+            HeldLoad load = share.hold(order.withLeftElsewhere(left));
+            if (load.hasCounted()) {
+              saved.put(share, load.report());
+            } else {
+              held.put(share, load);
+            }
+          });
+    }
   }
 
   private void sealAndAdopt(boolean seals, boolean isConfirmed) throws IOException {
@@ -259,33 +270,38 @@ final class JointSave {
   /** Returns false if a site no longer holds its share, which must then be sent again. */
   private boolean atEachHeld(String title, BiConsumer<SiteShare, HeldLoad> call) {
     List<String> obstacles = new CopyOnWriteArrayList<>();
-    atEach(
-        title,
-        shares.stream().filter(held::containsKey).toList(),
-        share -> {
-          try {
-            call.accept(share, requireNonNull(held.get(share)));
-          } catch (Refusal refusal) {
-            if (refusal.code() != ErrorCode.SOURCE_CHANGED) {
-              throw refusal;
+    List<SiteShare> holding = shares.stream().filter(held::containsKey).toList();
+    try (var progress = ProgressDisplay.of(err, title, holding.size())) {
+      atEach(
+          holding,
+          _ -> progress.add(1),
+          share -> {
+            try {
+              call.accept(share, requireNonNull(held.get(share)));
+            } catch (Refusal refusal) {
+              if (refusal.code() != ErrorCode.SOURCE_CHANGED) {
+                throw refusal;
+              }
+              held.remove(share);
+              obstacles.add(String.valueOf(refusal.getMessage()));
             }
-            held.remove(share);
-            obstacles.add(String.valueOf(refusal.getMessage()));
-          }
-        });
+          });
+    }
     lastObstacle = obstacles.isEmpty() ? lastObstacle : obstacles.getFirst();
     return obstacles.isEmpty();
   }
 
   /** Ends once every call has, and is then refused for every site's reason. */
-  private void atEach(String title, Collection<SiteShare> some, Consumer<SiteShare> call) {
+  private static void atEach(
+      Collection<SiteShare> some, Consumer<SiteShare> ended, Consumer<SiteShare> call) {
     List<CompletableFuture<Void>> calls;
-    try (var progress = ProgressDisplay.of(err, title, some.size());
-        ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {
+    try (ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {
       calls =
           some.stream()
-              .map(share -> CompletableFuture.runAsync(() -> call.accept(share), senders))
-              .map(result -> result.whenComplete((_, _) -> progress.add(1)))
+              .map(
+                  share ->
+                      CompletableFuture.runAsync(() -> call.accept(share), senders)
+                          .whenComplete((_, _) -> ended.accept(share)))
               .toList();
     }
     List<Refusal> refusals = new ArrayList<>();

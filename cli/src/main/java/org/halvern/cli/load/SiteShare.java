@@ -34,6 +34,8 @@ final class SiteShare implements Closeable {
   private final CorrectedIds correctedIds;
   private final long changeId = SiteSource.newChangeId();
   private @Nullable CompletableFuture<HeldLoad> started;
+  private long events;
+  private long stepsDone;
 
   /**
    * @param insteadOf the source whose place the load takes, or empty
@@ -104,7 +106,22 @@ final class SiteShare implements Closeable {
   }
 
   void finish() throws IOException {
-    spool.finish();
+    events = spool.finish();
+  }
+
+  /** See {@link SiteSource#stepsOf}. */
+  long allSteps() {
+    return 2 * events;
+  }
+
+  /** Asks the site. For one thread at a time. */
+  long stepsDone() {
+    try {
+      stepsDone = Math.clamp(source.stepsOf(changeId), stepsDone, allSteps());
+    } catch (Refusal _) {
+      // The load itself will tell.
+    }
+    return stepsDone;
   }
 
   /** Sends the events as they are written. The site holds nothing unless they are finished. */

@@ -59,6 +59,14 @@ public record SiteSource(HalvernClient client, String site, String name) {
   }
 
   /**
+   * How far one of the replicas is with a load: an event takes a step when it is read, and at most
+   * one when it is stored. 0 if that replica was not sent the load.
+   */
+  public long stepsOf(long changeId) {
+    return client.callSite(site, "GET", path() + "?steps=" + changeId, null).path("steps").asLong();
+  }
+
+  /**
    * The site's corrections by id, for a data set of this kind.
    *
    * @param insteadOf the source whose place it takes, or empty

@@ -49,16 +49,21 @@ final class DetailChecks {
   }
 
   private static void checkTag(String key, String value) {
+    checkKey(key);
+    if (value.isEmpty()) {
+      throw new BadField(Field.TAGS, key, "has no value");
+    }
+    checkText(Field.TAGS, value);
+  }
+
+  static void checkKey(String key) {
     if (key.isEmpty() || key.length() > EventFields.MAX_TAG_KEY_CHARS || key.contains("=")) {
       throw new BadField(
           Field.TAGS,
           key,
           "is no key, which has 1 to " + EventFields.MAX_TAG_KEY_CHARS + " characters and no =");
-    } else if (value.isEmpty()) {
-      throw new BadField(Field.TAGS, key, "has no value");
     }
     checkText(Field.TAGS, key);
-    checkText(Field.TAGS, value);
   }
 
   private static void checkBound(double value, Bound bound) {

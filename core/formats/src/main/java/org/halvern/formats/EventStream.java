@@ -1,5 +1,6 @@
 package org.halvern.formats;
 
+import com.google.protobuf.CodedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 
@@ -42,6 +44,16 @@ import org.halvern.model.Event;
  * those of the block's writer, and all but writer 0 have smaller tables. Version 2 is version 4
  * without the {@link org.halvern.model.Offsets}, of which only a timed end has one of its own.
  * Version 1 is version 2 with one writer and without details.
+ *
+ * <p>Version 8 carries a data set to a site, and is never stored. It is version 4 with {@link
+ * VariantGuesses} in place of the table of variants:
+ *
+ * <pre>
+ * variant = ( 0:varint shape | shapeIndex+1:varint ) [ upper:fixed64 ] missed:varint { text:word }
+ * shape   = (2 * boundKind + dateAlone):varint source:word count:varint { key:word } rowCodes:varint
+ * </pre>
+ *
+ * <p>{@code missed} has a bit for each text that differs from the guess.
  */
 public final class EventStream {
   public static final String MEDIA_TYPE = "application/x-halvern-events";
@@ -55,6 +67,10 @@ public final class EventStream {
   static final int VERSION = 4;
 
   static final int VERSION_WITHOUT_OFFSETS = 2;
+  static final int VERSION_WITH_GUESSES = 8;
+
+  private static final List<Bound.Kind> BOUND_KINDS = List.of(Bound.Kind.values());
+  static final int LAST_FORM = 2 * BOUND_KINDS.size() - 1;
 
   /** A block ends with the event that takes it to this size. */
   static final int FULL_BLOCK_BYTES = 1 << 16;
@@ -93,6 +109,18 @@ public final class EventStream {
   private static final int MAX_VARIANTS_WEIGHT = 1 << 24;
 
   private EventStream() {}
+
+  @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
+  static int formOf(Details variant) {
+    return 2 * variant.bound().kind().ordinal() + (variant.dateAlone() ? 1 : 0);
+  }
+
+  static Bound readBound(int form, CodedInputStream in) throws IOException {
+    Bound.Kind kind = BOUND_KINDS.get(form / 2);
+    return kind == Bound.Kind.EXACT
+        ? Bound.EXACT
+        : new Bound(kind, kind == Bound.Kind.RANGE ? in.readDouble() : 0);
+  }
 
   static int maxWords(int writer) {
     return writer == 0 ? MAX_WORDS : MAX_WORDS / 2;

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * mark. Repeats of a code, a unit or the preceding patient come back as the same string instance.
  */
 public final class EventStreamReader implements EventSource {
-  private static final List<Bound.Kind> BOUND_KINDS = List.of(Bound.Kind.values());
 
   /** Gives several writers' equal words and variants one instance, which is quicker to compare. */
   private static final Interner<Object> SHARED = Interners.newWeakInterner();
@@ -37,6 +36,7 @@ public final class EventStreamReader implements EventSource {
     final List<String> words = new ArrayList<>();
     final List<Details> variants = new ArrayList<>();
     int variantsWeight;
+    @Nullable GuessedVariantReader guessed;
     String visit = "";
     String patient = "";
     long time;
@@ -105,7 +105,8 @@ public final class EventStreamReader implements EventSource {
       throw refusal("it does not begin with HVEV");
     }
     version = input.readUnsignedByte();
-    if (version < 1 || version > EventStream.VERSION) {
+    if (version < 1
+        || (version > EventStream.VERSION && version != EventStream.VERSION_WITH_GUESSES)) {
       throw refusal("it has version " + version + ", and this is " + EventStream.VERSION);
     }
   }
@@ -149,7 +150,7 @@ public final class EventStreamReader implements EventSource {
     long revision = (flags & EventStream.HAS_REVISION) != 0 ? decoder.readUInt64() : 1;
     if ((flags & EventStream.DELETED) != 0) {
       Event retraction = Event.retraction(id, revision);
-      return (flags & EventStream.HAS_DETAILS) != 0 ? retraction.with(readVariant()) : retraction;
+      return (flags & EventStream.HAS_DETAILS) != 0 ? retraction.with(readVariant("")) : retraction;
     }
     if ((flags & EventStream.HAS_PATIENT) != 0) {
       writer.patient = decoder.readStringRequireUtf8();
@@ -166,13 +167,13 @@ public final class EventStreamReader implements EventSource {
     }
     String unit = (flags & EventStream.HAS_UNIT) != 0 ? readWord(Field.UNIT) : "";
     Details details =
-        (flags & EventStream.HAS_DETAILS) != 0 ? readDetails(hasOffsets) : Details.NONE;
+        (flags & EventStream.HAS_DETAILS) != 0 ? readDetails(code, hasOffsets) : Details.NONE;
     return new Event(id, revision, false, writer.patient, code, writer.time, value, unit, details);
   }
 
-  private Details readDetails(boolean hasOffsets) throws IOException {
+  private Details readDetails(String code, boolean hasOffsets) throws IOException {
     int parts = Byte.toUnsignedInt(decoder.readRawByte());
-    Details variant = readVariant();
+    Details variant = readVariant(code);
     int endKind = (parts >> 2) & 3;
     End end = endKind == EventStream.OPEN_END ? End.OPEN : null;
     if (endKind == EventStream.TIMED_END || endKind == EventStream.DATE_END) {
@@ -189,17 +190,22 @@ public final class EventStreamReader implements EventSource {
     return variant.withOwnParts((parts & 3) - 1, offset, end, parts >> 6 == 0 ? "" : writer.visit);
   }
 
-  private Details readVariant() throws IOException {
+  private Details readVariant(String code) throws IOException {
+    if (version != EventStream.VERSION_WITH_GUESSES) {
+      return readNumberedVariant();
+    } else if (writer.guessed == null) {
+      writer.guessed = new GuessedVariantReader(this::readWord);
+    }
+    return writer.guessed.read(code, decoder);
+  }
+
+  private Details readNumberedVariant() throws IOException {
     int reference = readUpTo(writer.variants.size());
     if (reference > 0) {
       return writer.variants.get(reference - 1);
     }
-    int form = readUpTo(2 * BOUND_KINDS.size() - 1);
-    Bound.Kind kind = BOUND_KINDS.get(form / 2);
-    Bound bound =
-        kind == Bound.Kind.EXACT
-            ? Bound.EXACT
-            : new Bound(kind, kind == Bound.Kind.RANGE ? decoder.readDouble() : 0);
+    int form = readUpTo(EventStream.LAST_FORM);
+    Bound bound = EventStream.readBound(form, decoder);
     String source = readWord(Field.TAGS);
     TreeMap<String, String> pairs = new TreeMap<>();
     for (int left = readUpTo(EventFields.MAX_TAGS); left > 0; left--) {

@@ -15,6 +15,7 @@ import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.VariantNumbers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an {@link EventStream}. It is not {@code Closeable} on purpose: only {@link #finish} marks
@@ -56,6 +57,7 @@ public final class EventStreamWriter implements EventSink {
   private final WordIndexes wordIndexes;
 
   private VariantNumbers variants = new VariantNumbers();
+  private @Nullable GuessedVariantWriter guessed;
   private String visit = "";
 
   /** Blocks that end in the middle of a patient, whom another writer's blocks would cut in two. */
@@ -79,6 +81,11 @@ public final class EventStreamWriter implements EventSink {
         mediaTypes.replace(" ", "").contains(EventStream.NEWEST_MEDIA_TYPE)
             ? EventStream.VERSION
             : EventStream.VERSION_WITHOUT_OFFSETS);
+  }
+
+  /** For events with many tags. Only this release and later ones can read it. */
+  public static EventStreamWriter ofDataSet(OutputStream output) throws IOException {
+    return new EventStreamWriter(output, EventStream.VERSION_WITH_GUESSES);
   }
 
   private EventStreamWriter(OutputStream output, int version) throws IOException {
@@ -118,7 +125,7 @@ public final class EventStreamWriter implements EventSink {
     if (!event.deleted()) {
       writeContent(event, flags);
     } else if ((flags & EventStream.HAS_DETAILS) != 0) {
-      writeVariant(event.details());
+      writeVariant("", event.details());
     }
     count++;
     if (blockBytes() >= EventStream.FULL_BLOCK_BYTES) {
@@ -191,7 +198,7 @@ public final class EventStreamWriter implements EventSink {
       writeWord(Field.UNIT, event.unit());
     }
     if ((flags & EventStream.HAS_DETAILS) != 0) {
-      writeDetails(event.details());
+      writeDetails(event.code(), event.details());
     }
     if ((flags & EventStream.HAS_OFFSETS) != 0) {
       End end = event.details().end();
@@ -202,7 +209,7 @@ public final class EventStreamWriter implements EventSink {
     }
   }
 
-  private void writeDetails(Details details) throws IOException {
+  private void writeDetails(String code, Details details) throws IOException {
     End end = details.end();
     int parts = details.dayShift() + 1;
     if (end != null) {
@@ -214,7 +221,7 @@ public final class EventStreamWriter implements EventSink {
       parts |= (newVisit ? EventStream.NEW_VISIT : EventStream.SAME_VISIT) << 6;
     }
     encoder.writeRawByte((byte) parts);
-    writeVariant(details);
+    writeVariant(code, details);
     if (end != null && !end.isOpen()) {
       encoder.writeUInt64NoTag(end.time() - time);
     }
@@ -224,15 +231,24 @@ public final class EventStreamWriter implements EventSink {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
-  private void writeVariant(Details variant) throws IOException {
+  private void writeVariant(String code, Details variant) throws IOException {
+    if (frames.version != EventStream.VERSION_WITH_GUESSES) {
+      writeNumberedVariant(variant);
+      return;
+    } else if (guessed == null) {
+      guessed = new GuessedVariantWriter(encoder, this::writeWord);
+    }
+    guessed.write(code, variant);
+  }
+
+  private void writeNumberedVariant(Details variant) throws IOException {
     int known = variants.numberOf(variant);
     encoder.writeUInt32NoTag(known + 1);
     if (known != VariantNumbers.ABSENT) {
       return;
     }
     Bound bound = variant.bound();
-    encoder.writeRawByte((byte) (2 * bound.kind().ordinal() + (variant.dateAlone() ? 1 : 0)));
+    encoder.writeRawByte((byte) EventStream.formOf(variant));
     if (bound.kind() == Bound.Kind.RANGE) {
       encoder.writeDoubleNoTag(bound.upper());
     }

@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadFactory;
+import org.halvern.model.Background;
 
 /**
  * Works on several batches at once, and passes the results in their order to a sink on one more
@@ -19,8 +19,13 @@ import java.util.concurrent.ThreadFactory;
  * @param <T> what a batch becomes
  */
 public final class Pipeline<T> implements AutoCloseable {
+  private static final long HEAP_PER_WORKER = 64 << 20;
+
   /** More would wait for the one thread that reads, or the one that takes the results. */
-  public static final int WORKERS = Math.min(Runtime.getRuntime().availableProcessors(), 6);
+  public static final int WORKERS =
+      Math.min(
+          Runtime.getRuntime().availableProcessors(),
+          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_WORKER, 6, 16));
 
   /** The work on one batch. */
   public interface Work<T> {
@@ -55,9 +60,8 @@ public final class Pipeline<T> implements AutoCloseable {
   }
 
   public Pipeline(String name, int workerCount, long maxSize, Sink<T> sink) {
-    ThreadFactory threads = Thread.ofPlatform().name(name + "-", 1).daemon().factory();
-    workers = Executors.newFixedThreadPool(workerCount, threads);
-    taker = Executors.newSingleThreadExecutor(threads);
+    workers = Background.current().pool(name, workerCount);
+    taker = Background.current().pool(name + "-taker", 1);
     this.maxSize = maxSize;
     this.sink = sink;
   }
@@ -78,7 +82,21 @@ public final class Pipeline<T> implements AutoCloseable {
   }
 
   public void add(long batchSize, Work<T> work) throws IOException {
-    Future<T> result = workers.submit(work::run);
+    Future<T> result =
+        workers.submit(
+            () -> {
+              Background.giveWay();
+              return work.run();
+            });
+    queue(batchSize, result);
+  }
+
+  /** For a batch that needs no work. */
+  public void addDone(long batchSize, T result) throws IOException {
+    queue(batchSize, CompletableFuture.completedFuture(result));
+  }
+
+  private void queue(long batchSize, Future<T> result) throws IOException {
     pending.add(new Pending(taker.submit(() -> take(result)), batchSize));
     size += batchSize;
     awaitDownTo(maxSize);
@@ -102,6 +120,7 @@ public final class Pipeline<T> implements AutoCloseable {
     if (!stopped) {
       try {
         sink.accept(await(result));
+        Background.giveWay();
       } catch (Throwable failure) {
         stopped = true;
         throw failure;

@@ -15,9 +15,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.halvern.model.Background;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.BulkChunk;
@@ -51,9 +51,7 @@ public final class BulkWriter implements AutoCloseable {
   private final List<FileRef> removedIds = new ArrayList<>();
   private final IdGroups earlierChunks;
   private final Map<Segment, BulkManifest.Chunk> written = new LinkedHashMap<>();
-  private final ExecutorService background =
-      Executors.newFixedThreadPool(
-          WRITERS, Thread.ofPlatform().name("write-load").daemon().factory());
+  private final ExecutorService background = Background.current().pool("write-load", WRITERS);
   private final StoreOptions options;
   private final List<BulkChunk> chunks = new ArrayList<>();
 

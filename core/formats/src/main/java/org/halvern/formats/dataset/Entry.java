@@ -68,6 +68,9 @@ public final class Entry {
    */
   record Joint(String code, Entry dating, List<Entry> rows) {}
 
+  /** Null unless the row is a visit's. */
+  VisitMap.@Nullable Classed classed;
+
   /** Where the row was read, for the report. */
   int file;
 

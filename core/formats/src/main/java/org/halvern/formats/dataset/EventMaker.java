@@ -2,14 +2,11 @@ package org.halvern.formats.dataset;
 
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.earlier.Release;
 import org.halvern.formats.earlier.RowCodesOf03;
@@ -26,17 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the events of happenings. Many threads may use it. */
 final class EventMaker {
-  private static final int MAX_TAG_SETS = 1 << 14;
-
-  /** What gives an event its tags. */
-  private record TagSources(String table, String column, List<String> ofRow, List<String> ofFact) {}
-
-  private record TagSet(ImmutableSortedMap<String, String> tags, HashValue128 hash) {}
-
-  /**
-   * Rows mostly repeat a few sets of tags, and sorting and hashing one costs more than finding it.
-   */
-  private final Map<TagSources, TagSet> tagSets = new ConcurrentHashMap<>();
+  private final TagOrder tagOrder = new TagOrder();
 
   private final boolean withFormerIds;
   private final KnownCorrections corrections;
@@ -57,7 +44,7 @@ final class EventMaker {
             : List.copyOf(Lists.transform(fact.codes, Fact.Code::text));
     When start = happening.start;
     for (Fact.Code code : fact.codes) {
-      TagSet tags = tags(new TagSources(entry.table, code.column(), entry.tags, fact.tags));
+      ImmutableSortedMap<String, String> tags = tags(entry, fact, code.column());
       var details =
           new Details(
               dayShift(start),
@@ -65,14 +52,16 @@ final class EventMaker {
               offset(start),
               end(happening, code.text()),
               fact.bound,
-              tags.tags(),
+              tags,
               entry.visit,
               entry.rules == Release.CURRENT ? rowCodes : RowCodesOf03.of(rowCodes, code.text()),
               "");
       String id =
           entry.version == null
               ? RowIds.ofContent(
-                  entry.rowKey, event("", happening, code, start.time(), details), tags.hash())
+                  entry.rowKey,
+                  event("", happening, code, start.time(), details),
+                  RowIds.hashOfTags(tags))
               : RowIds.ofResource(entry.table, entry.rowKey, events.size());
       if (entry.version != null && isNewToItsResource(happening, code)) {
         id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
@@ -153,31 +142,24 @@ final class EventMaker {
     return Math.clamp((when.date() - Times.startOfDay(when.time())) / SECONDS_PER_DAY, -1, 1);
   }
 
-  private TagSet tags(TagSources sources) {
-    TagSet known = tagSets.get(sources);
-    if (known != null) {
-      return known;
-    } else if (tagSets.size() >= MAX_TAG_SETS) {
-      tagSets.clear();
+  private ImmutableSortedMap<String, String> tags(Entry entry, Fact fact, String column) {
+    List<String> pairs = new ArrayList<>(entry.tags.size() + fact.tags.size() + 4);
+    pairs.add(Tags.TABLE);
+    pairs.add(entry.table);
+    if (!column.isEmpty()) {
+      pairs.add(Tags.COLUMN);
+      pairs.add(column);
     }
-    return tagSets.computeIfAbsent(sources, EventMaker::sorted);
-  }
-
-  private static TagSet sorted(TagSources sources) {
-    var tags = new TreeMap<String, String>();
-    tags.put(Tags.TABLE, sources.table);
-    if (!sources.column.isEmpty()) {
-      tags.put(Tags.COLUMN, sources.column);
-    }
-    for (List<String> pairs : List.of(sources.ofRow, sources.ofFact)) {
-      for (int i = 0; i < pairs.size(); i += 2) {
-        tags.put(pairs.get(i), pairs.get(i + 1));
-      }
-    }
-    if (AsWritten.isOfOmop(sources.table)
+    pairs.addAll(entry.tags);
+    pairs.addAll(fact.tags);
+    ImmutableSortedMap<String, String> tags = tagOrder.sorted(pairs);
+    if (AsWritten.isOfOmop(entry.table)
+        && !tags.containsKey(Tags.HAS_IDS)
         && (DerivedTags.areAmong(tags) || !Collections.disjoint(tags.keySet(), Tags.OUTSIDE_IDS))) {
-      tags.putIfAbsent(Tags.HAS_IDS, NewerTags.NO);
+      pairs.add(Tags.HAS_IDS);
+      pairs.add(NewerTags.NO);
+      return tagOrder.sorted(pairs);
     }
-    return new TagSet(ImmutableSortedMap.copyOfSorted(tags), RowIds.hashOfTags(tags));
+    return tags;
   }
 }

@@ -53,7 +53,7 @@ public final class Intake {
   private final Terms terms;
   private final RowStore kept;
   private final SiteChooser siteChooser;
-  private final Runnable rowTaken;
+  private final Progress progress;
   private final PatientPiles piles = new PatientPiles();
   private final Map<Path, RowCounts> tallies = new LinkedHashMap<>();
   private final RowCounts keptTally = new RowCounts(KEPT);
@@ -62,24 +62,24 @@ public final class Intake {
   private final List<String> warnings = new ArrayList<>();
   private final VisitMap visitMap;
 
-  private Consumer<List<Entry>> relate = _ -> {};
   private Review review = outcomes -> outcomes;
   private final List<Reading> whileSettling = new ArrayList<>();
   private Runnable whenRead = () -> {};
+  private boolean isRead;
+  private long piledRows;
 
   /**
    * @param sinks lists with a sink for each site. The more lists, the less threads wait for each
    *     other. A patient's events go together to one list
    * @param kept the source's rows, which the caller saves and closes
-   * @param rowTaken told of each row, for a progress bar
    */
-  public Intake(List<List<EventSink>> sinks, Terms terms, RowStore kept, Runnable rowTaken) {
+  public Intake(List<List<EventSink>> sinks, Terms terms, RowStore kept, Progress progress) {
     this.outlets = new Outlets(sinks, terms);
     this.terms = terms;
     this.kept = kept;
     this.maker = new EventMaker(terms.mayMeetFormerIds(), terms.corrections());
     this.siteChooser = new SiteChooser(sinks.getFirst().size(), terms.seed());
-    this.rowTaken = rowTaken;
+    this.progress = progress;
     visitMap = new VisitMap(kept.notes());
   }
 
@@ -95,7 +95,7 @@ public final class Intake {
     return siteChooser;
   }
 
-  /** The action runs once every row has proved good, and the load's stops are known. */
+  /** The action runs once the load's tables and stops are known. A row may still prove bad. */
   public void whenRead(Runnable action) {
     whenRead = action;
   }
@@ -109,10 +109,21 @@ public final class Intake {
       reading.run();
       warnings.addAll(visitMap.warnings());
       visitMap.keep();
-      kept.tables().forEach(declared::table);
-      whenRead.run();
+      endReading();
+      if (piledRows > 0) {
+        progress.beginEvents(piledRows);
+      }
       settle();
       outlets.addCountsTo(tallies.values());
+    }
+  }
+
+  /** Nothing more will be {@link #declared}. */
+  void endReading() {
+    if (!isRead) {
+      isRead = true;
+      kept.tables().forEach(declared::table);
+      whenRead.run();
     }
   }
 
@@ -128,17 +139,17 @@ public final class Intake {
 
   /** Any thread may call it. */
   public Ready ready(Entry entry) {
-    return encoded(entry.checked(terms));
-  }
-
-  Ready encoded(Entry checked) {
+    Entry checked = entry.checked(terms);
     return new Ready(checked, checked.skipped.isEmpty() ? piles.encode(checked) : null);
   }
 
   public void take(RowCounts tally, long line, Ready row) throws IOException {
-    rowTaken();
-
+    progress.rowRead();
+    if (tally.number != KEPT) {
+      visitMap.count(row.entry);
+    }
     if (row.bytes != null) {
+      piledRows++;
       piles.add(row.entry.patient, tally.number, line, row.bytes);
     } else {
       row.entry.line = line;
@@ -147,8 +158,8 @@ public final class Intake {
     }
   }
 
-  void rowTaken() {
-    rowTaken.run();
+  public Progress progress() {
+    return progress;
   }
 
   /** Says that the load has all of this patient's rows. Any thread may call it. */
@@ -166,11 +177,6 @@ public final class Intake {
 
   History history(Consumer<List<Entry>> rowsOfPatient) {
     return new History(maker, siteChooser, terms, rowsOfPatient);
-  }
-
-  /** See {@link TableFormat#relate}. */
-  void relateBy(Consumer<List<Entry>> rowsOfPatient) {
-    relate = rowsOfPatient;
   }
 
   void afterSettling(Review action) {
@@ -232,7 +238,7 @@ public final class Intake {
    * One thread takes a patient from bytes to bytes, and so finds all of their rows in its cache.
    */
   private void settle() throws IOException {
-    History history = history(relate);
+    History history = history(_ -> {});
     try (var beside = new Pipeline<Boolean>("keep", 1, _ -> {})) {
       beside.add(
           1,
@@ -243,7 +249,14 @@ public final class Intake {
             return true;
           });
       Pipeline.onEachWorker(
-          "settle", () -> piles.drain(rows -> pass(review.of(PreviousIds.settle(rows, history)))));
+          "settle",
+          () ->
+              piles.drain(
+                  rows -> {
+                    List<Outcome> outcomes = review.of(PreviousIds.settle(rows, history));
+                    pass(outcomes);
+                    progress.madeEventsOf(outcomes.size());
+                  }));
       beside.finish();
     }
   }

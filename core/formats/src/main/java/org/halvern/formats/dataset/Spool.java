@@ -42,7 +42,7 @@ public final class Spool implements EventSink, Closeable {
 
   private Spool(FileChannel file) throws IOException {
     this.file = file;
-    writer = new EventStreamWriter(Channels.newOutputStream(file));
+    writer = EventStreamWriter.ofDataSet(Channels.newOutputStream(file));
   }
 
   /** On Linux the file has no name once it is open, so even a killed process leaves nothing. */

@@ -18,6 +18,7 @@ public record TableFormat(List<Rules> tables, Consumer<List<Entry>> relate) {
    * @param referring gives the id of the shared row that a row names, such as a provider; or empty
    * @param isOnePerPatient whether a patient's later row takes the place of the earlier
    * @param sharesKeys whether different rows have one key, such as their encounter's
+   * @param bare gives a row's entry with no more than its key and patient
    * @param conversion is called on many threads
    */
   public record Rules(
@@ -27,6 +28,7 @@ public record TableFormat(List<Rules> tables, Consumer<List<Entry>> relate) {
       Table.Conversion<String> referring,
       boolean isOnePerPatient,
       boolean sharesKeys,
+      Table.Conversion<Entry> bare,
       Table.Conversion<Entry> conversion) {}
 
   /** The place of a table among the {@link #tables}, or -1. */

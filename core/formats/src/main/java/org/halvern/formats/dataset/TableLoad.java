@@ -31,12 +31,6 @@ public final class TableLoad {
     TableFormat make(VisitMap visits) throws IOException;
   }
 
-  /**
-   * @param kept null if it names no patient
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Read(String patient, Intake.@Nullable Ready ready, byte @Nullable [] kept) {}
-
   private static final String LAYOUTS = "layouts";
 
   private final Intake intake;
@@ -47,7 +41,7 @@ public final class TableLoad {
   private final KeptCells cells;
   private final DeltaStops stops = new DeltaStops();
 
-  /** Whether the load's rows are all that counts, so that they need be read only once. */
+  /** Whether the load's rows are all that counts, so that no kept ones need be read. */
   private final boolean standsAlone;
 
   private final LongAdder recodedPatients = new LongAdder();
@@ -89,19 +83,16 @@ public final class TableLoad {
 
   /** Reads the load's tables. Once only. */
   public void read(TableFormat format, EarlierFormat earlier) throws IOException {
-    intake.relateBy(format.relate());
+
     var reader = new TableReader(format, cells, intake.history(format.relate()));
-    for (Table table : tables) {
-      stage(table, reader);
-    }
+    var staging = new TableStaging(intake, reader, tables, /* mayPutOff= */ standsAlone);
+    long staged = staging.stageAll();
     store.notes().put(LAYOUTS, cells.written());
-    intake.visitMap().stopCounting();
+    intake.progress().beginEvents(staged);
     if (standsAlone) {
-      intake.whileSettling(
-          () ->
-              store.forEachStaged(
-                  (patient, rows) ->
-                      store.keep(patient, inOrder(rows).stream().map(StagedRow::row).toList())));
+      intake.endReading();
+      staging.placingFaults(
+          () -> store.forEachStaged((patient, rows) -> settle(patient, inOrder(rows), reader)));
       return;
     }
     TableFormat before = earlier.make(intake.visitMap().asBefore());
@@ -118,41 +109,25 @@ public final class TableLoad {
     stops.tell(intake.declared(), List.copyOf(intake.tallies().keySet()));
   }
 
-  private void stage(Table table, TableReader reader) throws IOException {
-    TableFormat.Rules rules = reader.format().rulesOf(table.name());
-    RowCounts tally = intake.begin(table.path());
-    intake.consulted(table);
-    intake.declared().table(table.name());
-    Table.Conversion<byte[]> encoder =
-        cells.encoder(
-            rules.columns(),
-            TextResults::keptOf,
-            table.notation(),
-            intake.terms().mayMeetEarlierReadings());
-    table.read(
-        rules.required(),
-        row -> {
-          Entry entry = reader.entryOf(row, rules.conversion());
-          if (entry.patient.isEmpty()) {
-            return new Read(entry.patient, intake.encoded(entry), null);
-          }
-          String shared = rules.referring().convert(row);
-          List<String> refers = shared.isEmpty() ? List.of() : List.of(shared);
-          return new Read(
-              entry.patient,
-              standsAlone ? intake.encoded(entry) : null,
-              store.encode(new KeptRow(rules.table(), entry.rowKey, refers, encoder.convert(row))));
-        },
-        (read, line) -> {
-          if (read.kept != null) {
-            store.stage(read.patient, tally.number, line, read.kept);
-          }
-          if (read.ready == null) {
-            intake.rowTaken();
-          } else {
-            intake.take(tally, line, read.ready);
-          }
-        });
+  private void settle(String patient, List<StagedRow> staged, TableReader reader)
+      throws IOException {
+    List<KeptRow> rows = staged.stream().map(StagedRow::row).toList();
+    List<Outcome> outcomes = reader.settle(rows);
+    for (int place = 0; place < rows.size(); place++) {
+      noteRead(outcomes.get(place).entry(), staged.get(place));
+    }
+    intake.pass(outcomes);
+    store.keep(patient, rows);
+    intake.progress().madeEventsOf(staged.size());
+  }
+
+  private void noteRead(Entry entry, @Nullable StagedRow read) {
+    if (read == null) {
+      entry.readAt(Intake.KEPT, 0);
+    } else {
+      entry.readAt(read.file(), read.line());
+      intake.visitMap().count(entry);
+    }
   }
 
   private void refreshAll(TableReader reader, TableReader asBefore) throws IOException {
@@ -206,10 +181,9 @@ public final class TableLoad {
           before, outcomes, place -> merged.get(place).was(), intake.terms().corrections());
     }
     for (int place = 0; place < rows.size(); place++) {
-      StagedRow read = merged.get(place).staged();
-      Entry entry = outcomes.get(place).entry();
-      entry.readAt(read == null ? Intake.KEPT : read.file(), read == null ? 0 : read.line());
+      noteRead(outcomes.get(place).entry(), merged.get(place).staged());
     }
+    intake.progress().madeEventsOf(staged.size());
     intake.list(patient);
     intake.pass(markOnlyKept(carried.addedTo(outcomes)));
 

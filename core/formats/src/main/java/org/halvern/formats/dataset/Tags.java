@@ -48,6 +48,8 @@ public final class Tags {
   public static String number(double value) {
     if (value == (int) value) {
       return Integer.toString((int) value);
+    } else if (Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7) {
+      return Double.toString(value); // It has no exponent.
     }
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()

@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
@@ -48,8 +47,6 @@ public final class VisitMap {
 
   /** Not before the first row, since a whole extract forgets the kept ones. */
   private final Supplier<Map<String, Set<VisitKind>>> kinds = Suppliers.memoize(this::givenOrKept);
-
-  private boolean isCounting = true;
 
   private final Multiset<String> unclassed = HashMultiset.create();
   private final Multiset<String> longVisits = HashMultiset.create();
@@ -91,10 +88,12 @@ public final class VisitMap {
     return all;
   }
 
-  /** What is read from now on is no row of the load, or is one that has been counted. */
-  synchronized void stopCounting() {
-    isCounting = false;
-  }
+  /**
+   * What the report counts of a visit.
+   *
+   * @param isLong whether it lasts for days, and yet is no stay
+   */
+  record Classed(String shown, boolean isUnclassed, boolean isLong) {}
 
   /** Fetches a vocabulary, which may be large. */
   public interface Hierarchy {
@@ -143,7 +142,7 @@ public final class VisitMap {
   }
 
   /**
-   * Adds a visit to its entry, and counts it. Any thread may call it.
+   * Adds a visit to its entry. Any thread may call it.
    *
    * @param names by which the site's file may know the visit, most telling first
    * @param shown the one of them that the report gives
@@ -162,10 +161,11 @@ public final class VisitMap {
     boolean isStay = code.equals(Codes.ADMISSION);
     boolean isLong =
         start != null && end != null && end.date() - start.date() > Times.SECONDS_PER_DAY;
-    count(
-        shown,
-        is.isEmpty(),
-        listed.isEmpty() && !isStay && !is.contains(VisitKind.OTHER) && isLong);
+    entry.classed =
+        new Classed(
+            shown,
+            is.isEmpty(),
+            listed.isEmpty() && !isStay && !is.contains(VisitKind.OTHER) && isLong);
     Fact visit = entry.visit(code, start);
     if (is.contains(VisitKind.EMERGENCY)) {
       visit.emergency();
@@ -183,13 +183,18 @@ public final class VisitMap {
     return kinds.contains(VisitKind.OUTPATIENT) ? Codes.OUTPATIENT : Codes.OTHER_VISIT;
   }
 
-  private synchronized void count(String shown, boolean isUnclassed, boolean isLong) {
-    if (!isCounting || Mended.isLookingBack()) {
-      return;
+  /** Is called once for each row of the load, however often that is converted. Any thread may. */
+  void count(Entry row) {
+    if (row.classed != null) {
+      count(row.classed);
     }
+  }
+
+  private synchronized void count(Classed visit) {
     visits++;
-    if (isUnclassed || isLong) {
-      Multiset<String> counts = isUnclassed ? unclassed : longVisits;
+    if (visit.isUnclassed || visit.isLong) {
+      String shown = visit.shown;
+      Multiset<String> counts = visit.isUnclassed ? unclassed : longVisits;
       counts.add(
           counts.elementSet().size() < MAX_COUNTED || counts.contains(shown) ? shown : "others");
     }

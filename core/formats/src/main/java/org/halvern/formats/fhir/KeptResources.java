@@ -124,7 +124,7 @@ final class KeptResources implements AutoCloseable {
 
   private void passBatch() throws IOException {
     List<Staged> full = batch;
-    staging.add(batchBytes, () -> full);
+    staging.addDone(batchBytes, full);
     batch = new ArrayList<>();
     batchBytes = 0;
   }

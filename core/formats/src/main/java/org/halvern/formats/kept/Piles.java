@@ -1,25 +1,24 @@
 package org.halvern.formats.kept;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4CompressorWithLength;
 import net.jpountz.lz4.LZ4DecompressorWithLength;
 import net.jpountz.lz4.LZ4Factory;
 import org.halvern.formats.Pipeline;
-import org.halvern.formats.dataset.Spool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +39,13 @@ public final class Piles implements Closeable {
     void accept(String owner, List<Piled> rows) throws IOException;
   }
 
-  private interface RowSink {
-    void accept(String owner, Piled row) throws IOException;
+  /** Takes rows of one owner that follow each other. */
+  private interface RunSink {
+    void accept(String owner, int start) throws IOException;
   }
 
-  /** The most of a pile that a thread holds, unless it is one owner's. */
-  static final int PILE_BYTES = 1 << 22;
+  /** Each is deleted once its piles are drained, while the events take their place on the disk. */
+  private static final int PILES_A_FILE = 32;
 
   private static final int MAX_PILES = 512;
   private static final int BLOCK_BYTES = 1 << 14;
@@ -65,20 +65,29 @@ public final class Piles implements Closeable {
   /** Spares the one thread that adds rows. */
   private final Pipeline<Block> blocks = new Pipeline<>("pile", WAITING_BYTES, this::write);
 
+  /** The most of a pile that a thread holds, unless it is one owner's. */
+  private final int pileBytes;
+
   private final int depth;
   private final @Nullable Writer[] writers;
 
   private final AtomicInteger drained = new AtomicInteger();
-  private @Nullable FileChannel file;
-  private String lastOwner = "";
+  private final List<PileFile> files;
+  private @Nullable String lastOwner;
   private int lastPile;
   private boolean hasFailed;
 
   public Piles() {
-    this(0, MAX_PILES);
+    this(Math.clamp(Runtime.getRuntime().maxMemory() / (32L * Pipeline.WORKERS), 1 << 22, 1 << 25));
   }
 
-  private Piles(int depth, int count) {
+  Piles(int pileBytes) {
+    this(pileBytes, 0, MAX_PILES);
+  }
+
+  private Piles(int pileBytes, int depth, int count) {
+    this.pileBytes = pileBytes;
+    files = Stream.generate(PileFile::new).limit(Math.ceilDiv(count, PILES_A_FILE)).toList();
     this.depth = depth;
     this.writers = new Writer[count];
   }
@@ -96,7 +105,7 @@ public final class Piles implements Closeable {
     }
     Writer writer = writers[lastPile];
     if (writer == null) {
-      writer = new Writer(owner);
+      writer = new Writer(owner, files.get(lastPile / PILES_A_FILE));
       writers[lastPile] = writer;
     }
     writer.add(owner, row);
@@ -110,8 +119,14 @@ public final class Piles implements Closeable {
         number = drained.getAndIncrement()) {
       Writer writer = writers[number];
       writers[number] = null;
-      if (writer != null) {
-        writer.drain(sink);
+      try {
+        if (writer != null) {
+          writer.drain(sink);
+          writer.file.release();
+        }
+      } catch (IOException | RuntimeException failure) {
+        drained.set(writers.length); // The other threads need not go on.
+        throw failure;
       }
     }
   }
@@ -119,7 +134,7 @@ public final class Piles implements Closeable {
   @Override
   public void close() throws IOException {
     blocks.close();
-    if (file != null) {
+    for (PileFile file : files) {
       file.close();
     }
   }
@@ -135,29 +150,42 @@ public final class Piles implements Closeable {
   }
 
   private void write(Block block) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(block.compressed);
-    block.pile.offsetsAndSizes.add(file().position(), bytes.remaining());
-    while (bytes.hasRemaining()) {
-      file().write(bytes);
-    }
+    block.pile.offsetsAndSizes.add(
+        block.pile.file.append(block.compressed), block.compressed.length);
   }
 
-  private FileChannel file() throws IOException {
-    if (file == null) {
-      file = Spool.scratchFile();
-    }
-    return file;
-  }
-
-  private static void forEachRow(byte[] rows, RowSink sink) throws IOException {
+  /**
+   * A block is whole runs.
+   *
+   * <pre>
+   * run = owner:text { length+1:varint file:varint lineDelta:zigzag bytes } 0:varint
+   * </pre>
+   */
+  private static void forEachRun(byte[] rows, RunSink sink) throws IOException {
     for (var in = CodedInputStream.newInstance(rows); !in.isAtEnd(); ) {
-      String owner = in.readString();
-      int fileNumber = in.readUInt32();
-      long line = in.readUInt64();
-      int length = in.readUInt32();
-      sink.accept(owner, new Piled(fileNumber, line, rows, in.getTotalBytesRead(), length));
-      in.skipRawBytes(length);
+      sink.accept(in.readString(), in.getTotalBytesRead());
+      for (int length = in.readUInt32() - 1; length >= 0; length = in.readUInt32() - 1) {
+        in.readUInt32();
+        in.readSInt64();
+        in.skipRawBytes(length);
+      }
     }
+  }
+
+  private static List<Piled> rowsOfRuns(byte[] rows, IntArrayList starts) throws IOException {
+    List<Piled> found = new ArrayList<>();
+    for (int run = 0; run < starts.size(); run++) {
+      int start = starts.get(run);
+      var in = CodedInputStream.newInstance(rows, start, rows.length - start);
+      long line = 0;
+      for (int length = in.readUInt32() - 1; length >= 0; length = in.readUInt32() - 1) {
+        int fileNumber = in.readUInt32();
+        line += in.readSInt64();
+        found.add(new Piled(fileNumber, line, rows, start + in.getTotalBytesRead(), length));
+        in.skipRawBytes(length);
+      }
+    }
+    return found;
   }
 
   /** One pile: full blocks in the file, and the last on the heap. */
@@ -166,19 +194,30 @@ public final class Piles implements Closeable {
     private final CodedOutputStream out = CodedOutputStream.newInstance(last, 1024);
     private final LongArrayList offsetsAndSizes = new LongArrayList();
     private final String firstOwner;
+    private final PileFile file;
+    private @Nullable String runOwner;
+    private long line;
     private boolean severalOwners;
     private long bytes;
 
-    Writer(String firstOwner) {
+    Writer(String firstOwner, PileFile file) {
+      this.file = file;
+      file.retain();
       this.firstOwner = firstOwner;
     }
 
     void add(String owner, Piled row) throws IOException {
-      severalOwners = severalOwners || !owner.equals(firstOwner);
-      out.writeStringNoTag(owner);
+      if (!owner.equals(runOwner)) {
+        endRun();
+        severalOwners = severalOwners || !owner.equals(firstOwner);
+        out.writeStringNoTag(owner);
+        runOwner = owner;
+        line = 0;
+      }
+      out.writeUInt32NoTag(row.length + 1);
       out.writeUInt32NoTag(row.file);
-      out.writeUInt64NoTag(row.line);
-      out.writeUInt32NoTag(row.length);
+      out.writeSInt64NoTag(row.line - line);
+      line = row.line;
       out.writeRawBytes(row.pile, row.start, row.length);
       if (last.size() >= BLOCK_BYTES) {
         byte[] block = takeLast();
@@ -189,30 +228,48 @@ public final class Piles implements Closeable {
     void drain(Sink sink) throws IOException {
       byte[] tail = takeLast();
       int count = offsetsAndSizes.size() / 2;
-      if (bytes <= PILE_BYTES || !severalOwners) {
+      if (bytes <= pileBytes || !severalOwners) {
         ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(bytes));
         for (int block = 0; block < count; block++) {
           all.put(read(block));
         }
-        Map<String, List<Piled>> owners = new LinkedHashMap<>();
-        forEachRow(
-            all.put(tail).array(),
-            (owner, row) -> owners.computeIfAbsent(owner, _ -> new ArrayList<>()).add(row));
-        for (var owner : owners.entrySet()) {
-          sink.accept(owner.getKey(), owner.getValue());
+        byte[] rows = all.put(tail).array();
+        // One owner's rows become objects at a time, and are garbage before the collector meets
+        // them.
+        Map<String, IntArrayList> runs = new LinkedHashMap<>();
+        forEachRun(
+            rows,
+            (owner, start) -> runs.computeIfAbsent(owner, _ -> new IntArrayList()).add(start));
+        for (var owner : runs.entrySet()) {
+          sink.accept(owner.getKey(), rowsOfRuns(rows, owner.getValue()));
         }
         return;
       }
-      int parts = (int) Math.min(MAX_PILES, 2 * bytes / PILE_BYTES + 1);
-      try (var smaller = new Piles(depth + 1, parts)) {
+      int parts = (int) Math.min(MAX_PILES, 2 * bytes / pileBytes + 1);
+      try (var smaller = new Piles(pileBytes, depth + 1, parts)) {
         for (int block = 0; block <= count; block++) {
-          forEachRow(block < count ? read(block) : tail, smaller::add);
+          byte[] rows = block < count ? read(block) : tail;
+          forEachRun(
+              rows,
+              (owner, start) -> {
+                for (Piled row : rowsOfRuns(rows, IntArrayList.from(start))) {
+                  smaller.add(owner, row);
+                }
+              });
         }
         smaller.drain(sink);
       }
     }
 
+    private void endRun() throws IOException {
+      if (runOwner != null) {
+        out.writeUInt32NoTag(0);
+        runOwner = null;
+      }
+    }
+
     private byte[] takeLast() throws IOException {
+      endRun();
       out.flush();
       byte[] block = last.toByteArray();
       last.reset();
@@ -222,13 +279,7 @@ public final class Piles implements Closeable {
 
     private byte[] read(int block) throws IOException {
       long offset = offsetsAndSizes.get(2 * block);
-      ByteBuffer buffer = ByteBuffer.allocate((int) offsetsAndSizes.get(2 * block + 1));
-      while (buffer.hasRemaining()) {
-        if (file().read(buffer, offset + buffer.position()) < 0) {
-          throw new EOFException("a temporary file was cut short");
-        }
-      }
-      return EXPAND.decompress(buffer.array());
+      return EXPAND.decompress(file.read(offset, (int) offsetsAndSizes.get(2 * block + 1)));
     }
   }
 }

@@ -173,6 +173,7 @@ public final class MedsImport {
             row -> codes.stemOf(row.literal("code")),
             /* isOnePerPatient= */ false,
             /* sharesKeys= */ true,
+            MedsImport::bareEntry,
             reading::entry);
     return new TableFormat(List.of(rules), _ -> {});
   }
@@ -192,14 +193,18 @@ public final class MedsImport {
         .findFirst();
   }
 
+  private static Entry bareEntry(Row row) {
+    return new Entry(
+        TABLE, "", row.patient(row.position("subject_id") >= 0 ? "subject_id" : "patient_id"));
+  }
+
   private Entry entry(Row row) {
-    String patient = row.patient(row.position("subject_id") >= 0 ? "subject_id" : "patient_id");
     String code = row.literal("code");
     CodeMeaning meaning = codes.of(code);
     if (!previousCodes.equals(codes)) {
       meaning = Mended.in03(meaning, previousCodes.of(code));
     }
-    Entry entry = new Entry(TABLE, "", patient).inVisit(visitOf(row));
+    Entry entry = bareEntry(row).inVisit(visitOf(row));
     Fact fact = fact(row, meaning, entry);
     boolean isReserved =
         meaning.part() == null

@@ -1,10 +1,10 @@
 package org.halvern.formats.omop;
 
 import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.LongLongHashMap;
-import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,13 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
-import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.omop.ConceptList.Listed;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.model.AsWritten;
@@ -33,21 +32,37 @@ import org.jspecify.annotations.Nullable;
 /** The codes of a data set's concepts. This is all of an OMOP folder that is held on the heap. */
 final class Concepts {
   private static final String UCUM = "UCUM:";
-  private static final int WORD_BITS = 6;
+  private static final int RECENT_BITS = 16;
+  private static final Map<String, String> ID_TAGS =
+      Maps.toMap(AsWritten.CONCEPT_TAGS, AsWritten::idOf);
 
   // In the text that is kept of a concept.
   private static final String UNLISTED = "-";
   private static final String BETWEEN = "\0";
 
-  private final Set<Long> used = ConcurrentHashMap.newKeySet();
+  /**
+   * A concept that some row has named, with its texts made once.
+   *
+   * @param row null if no table lists it
+   * @param isRefiled whether its table has it under the wrong one of CPT4 and HCPCS
+   * @param unit null unless it is of UCUM
+   */
+  private record Named(
+      long id,
+      @Nullable Listed row,
+      String code,
+      String byId,
+      boolean isRefiled,
+      boolean isLaterUser,
+      @Nullable String unit) {}
 
-  /** Spares most look-ups that set. A thread that misses a mark only adds the id again. */
-  private final boolean[] isSlotUsed;
+  private final ConceptList all = new ConceptList();
+  private final ListMultimap<String, Listed> sharingCodes;
+  private final @Nullable Listed zero;
+  private final Map<Long, Named> used = new ConcurrentHashMap<>();
 
-  private final LongObjectHashMap<String> codes = new LongObjectHashMap<>();
-
-  /** Only where release 0.1 spelled it otherwise. */
-  private final LongObjectHashMap<String> formerCodes = new LongObjectHashMap<>();
+  /** Spares most look-ups that map. Threads may race, since a record's fields are final. */
+  private final @Nullable Named[] recent = new Named[1 << RECENT_BITS];
 
   /** Codes that several concepts have, and that therefore name none of them. */
   private final Set<String> shared = new HashSet<>();
@@ -56,10 +71,7 @@ final class Concepts {
   private final LongHashSet laterUsers = new LongHashSet();
 
   /** Codes that some concept has under the wrong one of CPT4 and HCPCS. */
-  private final Set<String> refiled = new HashSet<>();
-
-  /** A sparse set of bits: the standard and classification concepts. */
-  private final LongLongHashMap standard = new LongLongHashMap();
+  private final Set<String> refiled = ConcurrentHashMap.newKeySet();
 
   /** Athena delivers CPT-4 in a file of its own, until a licensed step merges it in. */
   static List<Table> tables(Path folder, Notation notation) throws IOException {
@@ -82,86 +94,76 @@ final class Concepts {
     kept.forEach(
         (id, text) -> {
           List<String> parts = Splitter.on(BETWEEN).splitToList(text);
-          used.add(Long.valueOf(id));
+
           if (!text.equals(UNLISTED)) {
-            add(Long.parseLong(id), parts.get(0), parts.get(1), Boolean.parseBoolean(parts.get(2)));
+            all.add(
+                packed(
+                    new Listed(
+                        Long.parseLong(id),
+                        parts.get(0),
+                        parts.get(1),
+                        Boolean.parseBoolean(parts.get(2)))));
           }
         });
     for (Table table : tables) {
-      table.read(List.of("concept_id", "vocabulary_id", "concept_code"), this::add);
+      table.read(
+          List.of("concept_id", "vocabulary_id", "concept_code"),
+          row -> packed(listedIn(row)),
+          (packed, _) -> all.add(packed));
     }
-    Set<String> reused = new HashSet<>();
-    try (var seen = new ScratchIndex()) {
-      for (var concept : codes) {
-        if (seen.get(concept.value) != ScratchIndex.ABSENT) {
-          (CodeSystems.isWellKnown(concept.value) ? reused : shared).add(concept.value);
-        }
-        seen.put(concept.value, 0);
-      }
-    }
-    if (!reused.isEmpty()) {
-      findLaterUsers(reused);
-    }
-    isSlotUsed = new boolean[codes.keys.length];
+    zero = all.find(0);
+    sharingCodes = all.sharingCodes();
+    sharingCodes
+        .asMap()
+        .forEach(
+            (code, users) -> {
+              if (CodeSystems.isWellKnown(code)) {
+                // A code belongs to a standard concept, which has the hierarchy, and then to the
+                // lowest id.
+                users.stream()
+                    .sorted(
+                        Comparator.comparing((Listed user) -> !user.isStandard())
+                            .thenComparingLong(Listed::id))
+                    .skip(1)
+                    .forEach(user -> laterUsers.add(user.id()));
+              } else {
+                shared.add(code);
+              }
+            });
+    kept.keySet().forEach(id -> used.computeIfAbsent(Long.valueOf(id), this::describe));
   }
 
-  /** A code belongs to a standard concept, which has the hierarchy, and then to the lowest id. */
-  private void findLaterUsers(Set<String> reused) {
-    Comparator<Long> claim =
-        Comparator.<Long, Boolean>comparing(id -> !isStandard(id)).thenComparing(id -> id);
-    Map<String, Long> firstUsers = new HashMap<>();
-    for (var concept : codes) {
-      if (reused.contains(concept.value)) {
-        laterUsers.add(concept.key);
-        firstUsers.merge(concept.value, concept.key, BinaryOperator.minBy(claim));
-      }
-    }
-    firstUsers.values().forEach(laterUsers::remove);
-  }
-
-  private boolean isStandard(long id) {
-    return (standard.get(id >> WORD_BITS) & (1L << id)) != 0;
-  }
-
-  private void add(Row row) {
-    add(
+  private static Listed listedIn(Row row) {
+    return new Listed(
         row.whole("concept_id"),
         OmopCodes.of(row),
         OmopCodes.former(row),
         !row.text("standard_concept").isEmpty());
   }
 
-  private void add(long id, String code, String former, boolean isStandard) {
-    if (codes.put(id, code) != null) {
-      formerCodes.remove(id);
-      standard.put(id >> WORD_BITS, standard.get(id >> WORD_BITS) & ~(1L << id));
+  private byte[] packed(Listed row) {
+    if (!Ascii.equalsIgnoreCase(row.former(), row.code())
+        && Ascii.equalsIgnoreCase(row.former(), CodeSystems.underOtherLevel(row.code()))) {
+      refiled.add(row.code());
     }
-    if (isStandard) {
-      standard.put(id >> WORD_BITS, standard.get(id >> WORD_BITS) | (1L << id));
-    }
-    if (!former.equals(code)) {
-      formerCodes.put(id, former);
-      if (Ascii.equalsIgnoreCase(former, CodeSystems.underOtherLevel(code))
-          && !Ascii.equalsIgnoreCase(former, code)) {
-        refiled.add(code);
-      }
-    }
+    return row.packed();
   }
 
   /** By id, the concepts that rows have named, and those with which they share a code. */
   Map<String, String> used() {
-    Set<String> usedCodes = used.stream().map(codes::get).collect(Collectors.toSet());
     Map<String, String> rows = new HashMap<>();
-    used.forEach(id -> rows.put(id.toString(), UNLISTED));
-    for (var concept : codes) {
-      if (usedCodes.contains(concept.value)) {
-        rows.put(
-            Long.toString(concept.key),
-            String.join(
-                BETWEEN,
-                concept.value,
-                former(concept.key),
-                Boolean.toString(isStandard(concept.key))));
+    Set<String> codes = new HashSet<>();
+    Consumer<Listed> keep =
+        row ->
+            rows.put(
+                Long.toString(row.id()),
+                String.join(BETWEEN, row.code(), row.former(), Boolean.toString(row.isStandard())));
+    for (Named concept : used.values()) {
+      if (concept.row == null) {
+        rows.put(Long.toString(concept.id), UNLISTED);
+      } else if (codes.add(concept.row.code())) {
+        keep.accept(concept.row);
+        sharingCodes.get(concept.row.code()).forEach(keep);
       }
     }
     return rows;
@@ -170,10 +172,10 @@ final class Concepts {
   /** Whether a row of an earlier load may now have other codes. */
   boolean differFrom(Map<String, String> kept) throws IOException {
     var earlier = new Concepts(kept, List.of());
-    return earlier.used.stream()
+    return earlier.used.keySet().stream()
         .anyMatch(
             id ->
-                !Objects.equals(codes.get(id), earlier.codes.get(id))
+                !Objects.equals(asListed(id), earlier.asListed(id))
                     || !code(id).equals(earlier.code(id))
                     || reusesCode(id) != earlier.reusesCode(id));
   }
@@ -181,60 +183,86 @@ final class Concepts {
   /** The lowest id to which an earlier load gave another code. */
   Optional<Long> recodedSince(Map<String, String> kept) throws IOException {
     var earlier = new Concepts(kept, List.of());
-    return earlier.used.stream()
-        .filter(id -> earlier.codes.containsKey(id) && !earlier.codes.get(id).equals(codes.get(id)))
+    return earlier.used.keySet().stream()
+        .filter(
+            id ->
+                earlier.asListed(id) != null && !Objects.equals(asListed(id), earlier.asListed(id)))
         .min(Long::compare);
   }
 
-  private @Nullable String lookUp(long id) {
-    if (id == 0) {
-      return null;
+  private @Nullable String asListed(long id) {
+    Listed row = named(id).row;
+    return row == null ? null : row.code();
+  }
+
+  private Named named(long id) {
+    int slot = (int) ((id * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - RECENT_BITS));
+    Named concept = recent[slot];
+    if (concept == null || concept.id != id) {
+      concept = used.computeIfAbsent(id, this::describe);
+      recent[slot] = concept;
     }
-    int slot = codes.indexOf(id);
-    if (!codes.indexExists(slot)) {
-      used.add(id);
-      return null;
-    } else if (!isSlotUsed[slot]) {
-      used.add(id);
-      isSlotUsed[slot] = true;
+    return concept;
+  }
+
+  private Named describe(long id) {
+    Listed row = all.find(id);
+    String byId = OmopCodes.unlisted(id);
+    if (row == null) {
+      return new Named(id, null, byId, byId, false, false, null);
     }
-    return codes.indexGet(slot);
+    String code = row.code();
+    return new Named(
+        id,
+        row,
+        shared.contains(code) ? byId : code,
+        byId,
+        refiled.contains(code) && !row.former().startsWith(code.substring(0, code.indexOf(':'))),
+        laterUsers.contains(id),
+        code.startsWith(UCUM) ? code.substring(UCUM.length()) : null);
   }
 
   /** Empty for 0, which means no concept. */
   String code(long id) {
-    String code = listed(id);
-    return code != null ? code : id == 0 ? "" : OmopCodes.unlisted(id);
+    return id == 0 ? "" : codeOf(named(id));
+  }
+
+  /** Likewise, always as {@code OMOP:id}. */
+  String byId(long id) {
+    return id == 0 ? "" : named(id).byId;
+  }
+
+  private static String codeOf(Named concept) {
+    if (concept.isRefiled && concept.row != null) {
+      String code = concept.row.code();
+      return Mended.in04(code, () -> CodeSystems.underOtherLevel(code));
+    }
+    return concept.code;
   }
 
   /** Gives one of {@link AsWritten#CONCEPT_TAGS} and its id to what takes a key and a value. */
   void tag(BiConsumer<String, String> tags, String key, long id) {
-    String code = code(id);
+    if (id == 0) {
+      return;
+    }
+    Named concept = named(id);
+    String code = codeOf(concept);
     tags.accept(key, code);
-    if (id != 0 && !code.equals(OmopCodes.unlisted(id))) {
-      tags.accept(AsWritten.idOf(key), OmopCodes.unlisted(id));
+    if (!code.equals(concept.byId)) {
+      tags.accept(Objects.requireNonNull(ID_TAGS.get(key)), concept.byId);
     }
   }
 
   /** Like {@link #code(long)}, and tells the user if the concept is not listed. */
   String code(long id, Entry entry) {
-    if (id != 0 && !codes.containsKey(id)) {
+    if (id != 0 && named(id).row == null) {
       entry.note("the concept table lacks its concept, so the code is OMOP:<concept_id>");
     }
     return code(id);
   }
 
   @Nullable String listed(long id) {
-    String code = lookUp(id);
-    if (code != null
-        && !refiled.isEmpty()
-        && refiled.contains(code)
-        && !former(id).startsWith(code.substring(0, code.indexOf(':')))) {
-      return Mended.in04(code, () -> CodeSystems.underOtherLevel(code));
-    }
-    return code != null && !shared.isEmpty() && shared.contains(code)
-        ? OmopCodes.unlisted(id)
-        : code;
+    return id == 0 || named(id).row == null ? null : code(id);
   }
 
   Set<String> sharedCodes() {
@@ -243,8 +271,8 @@ final class Concepts {
 
   boolean reusesCode(long id) {
     return id != 0
-        && laterUsers.contains(id)
-        && Mended.in04(true, () -> !refiled.contains(codes.get(id)));
+        && named(id).isLaterUser
+        && Mended.in04(true, () -> !refiled.contains(named(id).code));
   }
 
   LongHashSet laterUsers() {
@@ -253,16 +281,16 @@ final class Concepts {
 
   /** The code that release 0.1 gave. */
   String former(long id) {
-    String former = formerCodes.containsKey(id) ? formerCodes.get(id) : codes.get(id);
-    return former == null ? code(id) : former;
+    Listed row = id == 0 ? zero : named(id).row;
+    return row == null ? code(id) : row.former();
   }
 
   /** A bare UCUM code as in FHIR where there is one, or else the source's own text. */
   String unit(Row row) {
     long id = row.whole("unit_concept_id");
-    String code = lookUp(id);
-    if (code != null && code.startsWith(UCUM)) {
-      return code.substring(UCUM.length());
+    String unit = id == 0 ? null : named(id).unit;
+    if (unit != null) {
+      return unit;
     }
     String source = row.text("unit_source_value");
     return source.isEmpty() ? code(id) : source;

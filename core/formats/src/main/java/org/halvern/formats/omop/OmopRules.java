@@ -10,6 +10,7 @@ import org.halvern.formats.dataset.TableFormat.Rules;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
+import org.halvern.formats.table.Table;
 
 /**
  * How OMOP's tables are read, given their look-ups.
@@ -108,6 +109,8 @@ record OmopRules(
       String name, String domain, List<String> required, List<String> columns, Filler filler) {
     String idColumn = name + "_id";
     String typeColumn = domain + "_type_concept_id";
+    Table.Conversion<Entry> bare =
+        row -> new Entry(name, row.key(idColumn), row.patient("person_id"));
     return new Rules(
         name,
         Columns.of(List.of("person_id"), required),
@@ -115,8 +118,9 @@ record OmopRules(
         columns.contains(PROVIDER_ID) ? row -> row.reference(PROVIDER_ID) : _ -> "",
         name.equals(PERSON) || name.equals(DEATH),
         /* sharesKeys= */ false,
+        bare,
         row -> {
-          var entry = new Entry(name, row.key(idColumn), row.patient("person_id"));
+          Entry entry = bare.convert(row);
           entry.placeAt(sites.siteOf(careSite(row.place("care_site_id"))));
           long type = row.whole(typeColumn);
           concepts.tag(entry::tag, Tags.TYPE, type);

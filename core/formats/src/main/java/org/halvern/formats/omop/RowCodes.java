@@ -44,8 +44,8 @@ record RowCodes(String domain, String concept, String sourceConcept, String sour
     long source = row.whole(sourceConcept);
     fact.tag(Tags.SOURCE, concepts.code(source))
         .tag(Tags.HAS_IDS, Tags.YES)
-        .tag(Tags.STANDARD_ID, standard == 0 ? "" : OmopCodes.unlisted(standard))
-        .tag(Tags.SOURCE_ID, source == 0 ? "" : OmopCodes.unlisted(source));
+        .tag(Tags.STANDARD_ID, concepts.byId(standard))
+        .tag(Tags.SOURCE_ID, concepts.byId(source));
     addCodes(fact, qualifier, withSource, row, entry, concepts);
     addIdIfCodeIsReused(fact, qualifier, standard, concepts);
     if (withSource || standard == 0) {

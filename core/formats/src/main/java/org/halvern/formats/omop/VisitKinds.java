@@ -6,10 +6,12 @@ import static org.halvern.formats.dataset.VisitKind.INTENSIVE_CARE;
 import static org.halvern.formats.dataset.VisitKind.OTHER;
 import static org.halvern.formats.dataset.VisitKind.OUTPATIENT;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +78,8 @@ final class VisitKinds {
               38004207L) // Ambulatory Clinic / Center
           .build()
           .inverse();
+
+  private static final LongHashSet TOP_IDS = LongHashSet.from(Longs.toArray(TOP.keySet()));
 
   /** Their codes in OHDSI's vocabulary, for a folder that does not list them. */
   private static final Map<Long, String> TOP_CODES =
@@ -158,10 +162,12 @@ final class VisitKinds {
           List.of("ancestor_concept_id", "descendant_concept_id"),
           row -> {
             long ancestor = row.whole("ancestor_concept_id");
-            if (TOP.containsKey(ancestor)) {
-              kinds.putAll(concepts.code(row.whole("descendant_concept_id")), TOP.get(ancestor));
-            }
-          });
+            return TOP_IDS.contains(ancestor)
+                ? Map.of(row.whole("descendant_concept_id"), ancestor)
+                : Map.<Long, Long>of();
+          },
+          (found, _) ->
+              found.forEach((under, top) -> kinds.putAll(concepts.code(under), TOP.get(top))));
     }
     if (ancestors.isEmpty()) {
       Vocabulary vocabulary = network.fetch();

@@ -1,14 +1,9 @@
 package org.halvern.formats.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +47,6 @@ public final class RowIds {
 
   static final Splitter WORDS = Splitter.on(BEFORE_FORMER);
 
-  static final int BYTES_BEFORE_TEXTS = 6 * Long.BYTES + 1;
   static final Hasher128 HASH = Hashing.murmur3_128();
 
   private RowIds() {}
@@ -64,45 +58,39 @@ public final class RowIds {
    * @param rowKey tells the row from others of its table with the same content
    * @param tags {@link #hashOfTags} of the event's tags, which name its table
    */
-  public static String ofContent(String rowKey, Event event, HashValue128 tags) {
-    byte[] content = content(rowKey, event.patient(), event, tags);
-    return OF_CONTENT + digits(HASH.hashBytesTo128Bits(content), CONTENT_CHARS);
-  }
-
   @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
-  static byte[] content(String rowKey, String patient, Event event, HashValue128 tags) {
+  public static String ofContent(String rowKey, Event event, HashValue128 tags) {
     Details details = event.details();
     End end = details.end();
-    // A hasher takes one array several times faster than as many small pieces.
-    var texts = new StringBuilder(128);
-    joined(texts, List.of(rowKey, patient, event.code(), event.unit(), details.visit()));
-    byte[] utf8 = joined(texts, details.rowCodes()).toString().getBytes(UTF_8);
-    ByteBuffer content = ByteBuffer.allocate(BYTES_BEFORE_TEXTS + utf8.length);
-    content
-        .put(tags.toByteArray())
-        .putLong(details.dateAlone() ? event.localDate() : event.time())
-        .putLong(Double.doubleToLongBits(event.value()));
-    content.putLong(end == null ? Long.MIN_VALUE : end.dateAlone() ? end.localDate() : end.time());
-    content
-        .put((byte) details.bound().kind().ordinal())
-        .putDouble(details.bound().upper())
-        .put(utf8);
-    return content.array();
-  }
-
-  static StringBuilder joined(StringBuilder texts, List<String> more) {
-    for (String text : more) {
-      texts.append(text.length()).append(':').append(text);
+    var content = new HashedBytes();
+    content.add(tags.toByteArray());
+    content.addLong(details.dateAlone() ? event.localDate() : event.time());
+    content.addLong(Double.doubleToLongBits(event.value()));
+    content.addLong(end == null ? Long.MIN_VALUE : end.dateAlone() ? end.localDate() : end.time());
+    content.addByte(details.bound().kind().ordinal());
+    content.addLong(Double.doubleToRawLongBits(details.bound().upper()));
+    content.addAfterDigits(rowKey);
+    content.addAfterDigits(event.patient());
+    content.addAfterDigits(event.code());
+    content.addAfterDigits(event.unit());
+    content.addAfterDigits(details.visit());
+    for (int place = 0; place < details.rowCodes().size(); place++) {
+      content.addAfterDigits(details.rowCodes().get(place));
     }
-    return texts;
+    return OF_CONTENT + digits(content.hashBy(HASH), CONTENT_CHARS);
   }
 
-  /** Many events have the same tags, so a caller can keep this. */
+  /** Of those that enter an id. */
   public static HashValue128 hashOfTags(SortedMap<String, String> tags) {
-    HashStream128 hasher = HASH.hashStream();
-    Maps.filterKeys(tags, key -> !Tags.OUTSIDE_IDS.contains(key))
-        .forEach((key, value) -> put(put(hasher, key), value));
-    return hasher.get();
+    var texts = new HashedBytes();
+    tags.forEach(
+        (key, value) -> {
+          if (!Tags.OUTSIDE_IDS.contains(key)) {
+            texts.addAfterLength(key);
+            texts.addAfterLength(value);
+          }
+        });
+    return texts.hashBy(HASH);
   }
 
   /**
@@ -222,11 +210,11 @@ public final class RowIds {
   }
 
   static HashValue128 hash(String... texts) {
-    HashStream128 hasher = HASH.hashStream();
+    var all = new HashedBytes();
     for (String text : texts) {
-      put(hasher, text);
+      all.addAfterLength(text);
     }
-    return hasher.get();
+    return all.hashBy(HASH);
   }
 
   /** The hash's first bits, six to a digit. */
@@ -239,9 +227,5 @@ public final class RowIds {
       digits[i] = DIGITS.charAt((pair >> (10 - 6 * i % Byte.SIZE)) & 63);
     }
     return new String(digits);
-  }
-
-  private static HashStream128 put(HashStream128 hasher, String text) {
-    return hasher.putInt(text.length()).putBytes(text.getBytes(UTF_8));
   }
 }

@@ -124,11 +124,20 @@ public final class SyntheaImport {
         _ -> "",
         name.equals("patients"),
         !name.equals("encounters"),
+        row -> bareEntry(name, row),
         conversion);
   }
 
+  private static Entry bareEntry(String table, Row row) {
+    if (table.equals("patients")) {
+      return new Entry(table, "", row.patient("id"));
+    }
+    String encounter = row.reference(table.equals("encounters") ? "id" : "encounter");
+    return new Entry(table, encounter, row.patient("patient")).inVisit(encounter);
+  }
+
   private static Entry patient(Row row) {
-    var entry = new Entry("patients", "", row.patient("id"));
+    Entry entry = bareEntry("patients", row);
     entry.birth(row.when("birthdate"));
     entry.sex(Codes.sex(row.text("gender")));
     When death = row.when("deathdate");
@@ -139,8 +148,7 @@ public final class SyntheaImport {
   }
 
   private Entry encounter(Row row) {
-    String id = row.reference("id");
-    Entry entry = new Entry("encounters", id, row.patient("patient")).inVisit(id);
+    Entry entry = bareEntry("encounters", row);
     entry.placeAt(sites.siteOf(row.place("organization")));
     String written = row.text("encounterclass");
     Set<VisitKind> usual =
@@ -166,7 +174,7 @@ public final class SyntheaImport {
   }
 
   private static Entry observation(Row row) {
-    Entry entry = inEncounter("observations", row);
+    Entry entry = bareEntry("observations", row);
     String code = row.key("code");
     String system = "SYNTHEA"; // Its own scores, such as QALY.
     if (LOINC_CODE.matcher(code).matches()) {
@@ -190,7 +198,7 @@ public final class SyntheaImport {
     // Before version 3, procedures had a DATE and no START.
     String timeColumn = row.position("date") >= 0 ? "date" : "start";
     row.require(List.of(timeColumn));
-    Entry entry = inEncounter(kind.table, row);
+    Entry entry = bareEntry(kind.table, row);
     String system = row.text("system");
     if (system.isEmpty() || Ascii.equalsIgnoreCase(system, "unknown")) {
       system = kind.system;
@@ -215,10 +223,5 @@ public final class SyntheaImport {
     if (row.position("stop") >= 0 && row.when("stop") == null) {
       fact.open();
     }
-  }
-
-  private static Entry inEncounter(String table, Row row) {
-    String encounter = row.reference("encounter");
-    return new Entry(table, encounter, row.patient("patient")).inVisit(encounter);
   }
 }

@@ -276,6 +276,9 @@ final class ParquetRows extends FileRows {
    * as an id.
    */
   private static String real(String text, boolean canBeId) {
+    if (text.indexOf('E') < 0 && !text.equals("-0.0")) {
+      return text;
+    }
     return canBeId ? new BigDecimal(text).toPlainString() : text.replace("E", "E+");
   }
 

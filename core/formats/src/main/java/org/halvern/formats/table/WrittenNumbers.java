@@ -1,5 +1,6 @@
 package org.halvern.formats.table;
 
+import com.google.common.primitives.Bytes;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
@@ -55,8 +56,15 @@ public final class WrittenNumbers {
     return copy;
   }
 
+  /** False only if a row with this UTF-8 can neither show the file's mark nor contradict it. */
+  public boolean mayLearnFrom(byte[] cells) {
+    return stated == null
+        && (Bytes.contains(cells, (byte) ',')
+            || (known != DecimalMark.POINT && Bytes.contains(cells, (byte) '.')));
+  }
+
   /** That of the numbers so far. */
-  DecimalMark mark() {
+  public DecimalMark mark() {
     return known == null ? usual : known;
   }
 

@@ -68,7 +68,7 @@ final class LoadRoutes {
     Permission needed = Permission.write(site);
     node.http().post("/v1/loads?source&generation&change", needed, (request, _) -> load(request));
     node.http().get("/v1/sources", needed, (request, _) -> list(request));
-    node.http().get("/v1/sources/{name}?kept", needed, (request, _) -> describe(request));
+    node.http().get("/v1/sources/{name}?kept&steps", needed, (request, _) -> describe(request));
     node.http()
         .get(
             "/v1/sources/{name}/corrections?insteadOf&resources",
@@ -140,6 +140,8 @@ final class LoadRoutes {
             .put("generation", source.getGeneration())
             .put("ids", LoadRequest.idsOf(source))
             .put("siteHasCorrections", loader.hasCorrections());
+    number("steps", request.queryParam("steps"))
+        .ifPresent(change -> state.put("steps", loader.progress().stepsOf(change)));
     if (request.queryParam("kept") != null) {
       state
           .put("holdsRows", Sources.holdsRows(source))

@@ -63,7 +63,7 @@ final class DataSetEvents {
   }
 
   private void takeEvent(long place, Event sent) {
-    if (sent.revision() != 1 || !shared.tables().hasTable(sent.details())) {
+    if (sent.revision() != 1 || Differences.tableOf(sent).isEmpty()) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "a data set's events have revision 1 and a table");
     }
     Ids ids = shared.ids().of(sent.id());

@@ -42,7 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Difference implements Closeable {
   private static final String OLD_MEMO_TAG = "memo";
   private static final int BATCH_EVENTS = 2048;
-  private static final int CACHED_EVENTS = 256;
+
   private static final int EVENTS_BETWEEN_PROGRESS = 1 << 18;
 
   private static final int EVENTS_AT_ONCE = 3 * Pipeline.WORKERS * BATCH_EVENTS;
@@ -256,17 +256,17 @@ public final class Difference implements Closeable {
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
       throws IOException {
     if (shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy()) {
-      // With no look-ups, handing events to another core would cost more than comparing them.
-      forEachBatch(
+      // With no look-ups, comparing costs less than handing the events to a third core would.
+      EventRelay.passAll(
           load,
-          CACHED_EVENTS,
+          "compare-load",
           (first, events) -> collect(BatchComparison.of(first, events, shared), progress));
       return;
     }
     try (var pipeline =
         new Pipeline<BatchComparison>(
             "compare-load", EVENTS_AT_ONCE, batch -> collect(batch, progress))) {
-      forEachBatch(
+      EventRelay.forEachBatch(
           load,
           BATCH_EVENTS,
           (first, events) ->
@@ -274,24 +274,6 @@ public final class Difference implements Closeable {
       pipeline.finish();
     }
     collect(BatchComparison.ofPostponed(findings, shared), progress);
-  }
-
-  private interface Batches {
-    void accept(long first, List<Event> events) throws IOException;
-  }
-
-  private static void forEachBatch(Events load, int size, Batches sink) throws IOException {
-    long first = 0;
-    List<Event> events = new ArrayList<>(size);
-    for (Event event = load.next(); event != null; event = load.next()) {
-      events.add(event);
-      if (events.size() == size) {
-        sink.accept(first, events);
-        first += size;
-        events = new ArrayList<>(size);
-      }
-    }
-    sink.accept(first, events);
   }
 
   private void collect(BatchComparison batch, Progress progress) {

@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import org.halvern.site.source.EventRelay;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -101,6 +102,7 @@ public final class BulkLoader {
   private final MemoryLimit limit;
   private final LoadMemory memory;
   private final VariedLoads varied;
+  private final LoadProgress progress = new LoadProgress();
 
   public BulkLoader(
       SiteLog log,
@@ -159,6 +161,10 @@ public final class BulkLoader {
           new SourceLineage(name, kind, insteadOf, contents.sources().all()).names(),
           StoredCorrections.keysIn(rows, _ -> {}).toBytes());
     }
+  }
+
+  public LoadProgress progress() {
+    return progress;
   }
 
   public void requireRoom() {
@@ -248,7 +254,8 @@ public final class BulkLoader {
                   .setAddedTo(asked.getAddedTo())
                   .setGeneration(asked.getGeneration())
                   .setComparedAt(appliedPosition());
-          try (VariedLoads.Turn inTurn = varied.new Turn(events);
+          try (LoadProgress.Steps steps = progress.begin(asked.getId());
+              VariedLoads.Turn inTurn = varied.new Turn(steps.counting(events));
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
@@ -270,7 +277,7 @@ public final class BulkLoader {
             difference.describeIn(change);
             return erasingNamesIfRefused(
                 () -> {
-                  build(bulk, difference);
+                  build(bulk, difference, steps);
                   // Other replicas may have staged loads meanwhile. From here on this one counts as
                   // they do.
                   reserve(room, difference.addedCount());
@@ -447,17 +454,19 @@ public final class BulkLoader {
     return new BulkWriter(folder.resolve(FILES), numbers, options);
   }
 
-  private void build(BulkWriter bulk, Difference difference) throws IOException {
+  private void build(BulkWriter bulk, Difference difference, LoadProgress.Steps steps)
+      throws IOException {
     try (bulk) {
       difference.removed().transferTo(event -> bulk.remove(event.id()));
-      EventSource added = difference.added();
-      long count = 0;
-      for (Event event = added.next(); event != null; event = added.next()) {
-        bulk.add(event);
-        if (++count % EVENTS_BETWEEN_ROOM_CHECKS == 0) {
-          requireRoom();
-        }
-      }
+      EventRelay.passAll(
+          steps.counting(difference.added()::next),
+          "build-load",
+          (first, events) -> {
+            events.forEach(bulk::add);
+            if (first % EVENTS_BETWEEN_ROOM_CHECKS < events.size()) {
+              requireRoom();
+            }
+          });
       bulk.finish();
     }
   }

@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.carrotsearch.hppc.IntHashSet;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -64,7 +65,8 @@ final class VariedLoads {
 
     private long seenBytes;
     private final LoadShares.Share share = shares.new Share();
-    private final RoaringBitmap seriesHashes = new RoaringBitmap();
+    private final IntHashSet seriesHashes = new IntHashSet();
+    private String lastPatient = "";
     private final RoaringBitmap patientHashes = new RoaringBitmap();
     private long codeBytes;
     private long nameBytes;
@@ -98,12 +100,15 @@ final class VariedLoads {
     }
 
     private void charge(Event event) {
-      if (seriesHashes.checkedAdd(31 * event.code().hashCode() + event.unit().hashCode())) {
+      if (seriesHashes.add(31 * event.code().hashCode() + event.unit().hashCode())) {
         codeBytes += HEAP_BYTES_PER_CODE + 2L * (event.code().length() + event.unit().length());
       }
-      if (nameBytes < mostNameBytes && patientHashes.checkedAdd(event.patient().hashCode())) {
+      if (nameBytes < mostNameBytes
+          && !event.patient().equals(lastPatient)
+          && patientHashes.checkedAdd(event.patient().hashCode())) {
         nameBytes += PatientTable.heapBytesOf(event.patient());
       }
+      lastPatient = event.patient();
       long bytes = seenBytes + codeBytes + nameBytes;
       if (bytes >= chargedFor + CHARGE_STEP_BYTES) {
         await(() -> share.growTowards(bytes + findingBytes));

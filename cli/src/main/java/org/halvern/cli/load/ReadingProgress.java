@@ -2,10 +2,10 @@ package org.halvern.cli.load;
 
 import java.io.PrintWriter;
 import org.halvern.cli.common.ProgressDisplay;
-import org.halvern.formats.dataset.Progress;
+import org.halvern.formats.dataset.RowProgress;
 
 /** A bar for reading a data set's rows, and then one for making their events. */
-final class ReadingProgress implements Progress, AutoCloseable {
+final class ReadingProgress implements RowProgress, AutoCloseable {
   private final PrintWriter err;
   private volatile ProgressDisplay bar;
 

@@ -53,7 +53,7 @@ public final class Intake {
   private final Terms terms;
   private final RowStore kept;
   private final SiteChooser siteChooser;
-  private final Progress progress;
+  private final RowProgress progress;
   private final PatientPiles piles = new PatientPiles();
   private final Map<Path, RowCounts> tallies = new LinkedHashMap<>();
   private final RowCounts keptTally = new RowCounts(KEPT);
@@ -73,7 +73,7 @@ public final class Intake {
    *     other. A patient's events go together to one list
    * @param kept the source's rows, which the caller saves and closes
    */
-  public Intake(List<List<EventSink>> sinks, Terms terms, RowStore kept, Progress progress) {
+  public Intake(List<List<EventSink>> sinks, Terms terms, RowStore kept, RowProgress progress) {
     this.outlets = new Outlets(sinks, terms);
     this.terms = terms;
     this.kept = kept;
@@ -158,7 +158,7 @@ public final class Intake {
     }
   }
 
-  public Progress progress() {
+  public RowProgress progress() {
     return progress;
   }
 

@@ -13,25 +13,21 @@ import org.halvern.storage.segment.Segment;
  */
 final class KeyMatches {
   private static final int MAX_PENDING = 1 << 20;
-  private static final int SEGMENT_SHIFT = 2 * KeyIndex.ROW_BITS;
+  
 
   private final Segment added;
   private final IdJoin.Match match;
-  private final List<Segment> segments = new ArrayList<>();
+  private final Segment stored;
   private final LongArrayList pending = new LongArrayList();
 
-  KeyMatches(Segment added, IdJoin.Match match) {
+  KeyMatches(Segment added, Segment stored, IdJoin.Match match) {
+this.stored = stored;
     this.added = added;
     this.match = match;
   }
 
-  void add(int newRow, Segment stored, int storedRow) {
-    int number = segments.lastIndexOf(stored);
-    if (number < 0) {
-      number = segments.size();
-      segments.add(stored);
-    }
-    pending.add((long) number << SEGMENT_SHIFT | KeyIndex.entry(newRow, storedRow));
+  void add(int newRow, int storedRow) {
+pending.add(KeyIndex.entry(newRow, storedRow));
     if (pending.size() == MAX_PENDING) {
       flush();
     }
@@ -42,7 +38,7 @@ final class KeyMatches {
     Arrays.sort(pending.buffer, 0, pending.size());
     for (int i = 0; i < pending.size(); i++) {
       long pair = pending.get(i);
-      Segment stored = segments.get((int) (pair >>> SEGMENT_SHIFT));
+      
       int newRow = KeyIndex.rowOf(KeyIndex.keyOf(pair));
       if (Arrays.equals(added.ids.get(newRow), stored.ids.get(KeyIndex.rowOf(pair)))) {
         match.found(newRow, stored, KeyIndex.rowOf(pair));

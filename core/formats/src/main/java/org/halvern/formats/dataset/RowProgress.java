@@ -1,7 +1,7 @@
 package org.halvern.formats.dataset;
 
 /** Is told how far the reading of a data set has come, by any thread. */
-public interface Progress {
+public interface RowProgress {
   void rowRead();
 
   /** All rows are read, and so many now become events. */

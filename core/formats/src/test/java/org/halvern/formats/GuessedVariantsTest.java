@@ -45,7 +45,8 @@ class GuessedVariantsTest {
     var random = new Random(1);
     int refused = 0;
     for (int trial = 0; trial < 10_000; trial++) {
-      var stream = ByteBuffer.wrap(encode(Stream.generate(() -> any(random, 2, 2)).limit(6).toList(), 1));
+      var stream =
+          ByteBuffer.wrap(encode(Stream.generate(() -> any(random, 2, 2)).limit(6).toList(), 1));
       int length = stream.getInt(5);
       stream.put(9 + random.nextInt(length), (byte) random.nextInt(1 << random.nextInt(9)));
       var checksum = new CRC32C();
@@ -91,7 +92,9 @@ class GuessedVariantsTest {
       }
     }
     Details details =
-        Details.NONE.withTags(ImmutableSortedMap.copyOfSorted(tags)).withSource(random.nextBoolean() ? "s" : "t");
+        Details.NONE
+            .withTags(ImmutableSortedMap.copyOfSorted(tags))
+            .withSource(random.nextBoolean() ? "s" : "t");
     if (random.nextInt(10) == 0) {
       return Event.retraction("r" + random.nextInt(), 1).with(details);
     }
@@ -102,7 +105,16 @@ class GuessedVariantsTest {
     if (random.nextInt(4) == 0) {
       details = details.withBound(new Bound(Bound.Kind.RANGE, 2 + random.nextInt(2)));
     }
-    return new Event("e" + random.nextInt(), 1, false, "p", code, 0, 1, "", details.withDating(0, random.nextBoolean()));
+    return new Event(
+        "e" + random.nextInt(),
+        1,
+        false,
+        "p",
+        code,
+        0,
+        1,
+        "",
+        details.withDating(0, random.nextBoolean()));
   }
 
   private static byte[] encode(List<Event> events, int writers) throws IOException {

@@ -43,7 +43,8 @@ class LateRowsTest {
   void eachVisitIsCountedOnce() throws IOException {
     String[] lines =
         IntStream.rangeClosed(0, LINES)
-            .mapToObj(row -> row == 0 ? OmopFolder.VISITS : row + ",p" + row % 90 + ",0,2024-01-01,,,")
+            .mapToObj(
+                row -> row == 0 ? OmopFolder.VISITS : row + ",p" + row % 90 + ",0,2024-01-01,,,")
             .toArray(String[]::new);
     assertThat(new OmopFolder(folder).with("visit_occurrence", lines).load().intake.warnings())
         .anyMatch(warning -> warning.startsWith("5,000 of 5,000 visits are unclassed"));
@@ -56,7 +57,8 @@ class LateRowsTest {
                 line ->
                     line == 1
                         ? RESULTS
-                        : "%d;p%d;1;2024-01-01;%s".formatted(line, line % 90, valuesByLine.getOrDefault(line, "7")))
+                        : "%d;p%d;1;2024-01-01;%s"
+                            .formatted(line, line % 90, valuesByLine.getOrDefault(line, "7")))
             .toArray(String[]::new);
     return new OmopFolder(folder).with("measurement", lines).load();
   }

@@ -1,7 +1,7 @@
 package org.halvern.storage.ids;
 
-import org.halvern.model.Background;
 import java.util.List;
+import org.halvern.model.Background;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.segment.Segment;
 
@@ -31,28 +31,30 @@ public final class IdJoin {
     try (var lookup = new IdLookup(stored)) {
       lookup.ungrouped().forEach(segment -> joinDirectly(added, segment, match));
       var candidates = new KeyCandidates(added, match);
-KeyIndex.Scan scan = added.idIndex.new Scan(0);
-for (int count = scan.next(); count > 0; count = scan.next()) {
-lookup.forEachGroupedWith(scan.entries(), count, candidates);
-Background.giveWay();
-}
-candidates.flush(); } }
+      KeyIndex.Scan scan = added.idIndex.new Scan(0);
+      for (int count = scan.next(); count > 0; count = scan.next()) {
+        lookup.forEachGroupedWith(scan.entries(), count, candidates);
+        Background.giveWay();
+      }
+      candidates.flush();
+    }
+  }
 
   /** Joins two segments by looking the smaller one's keys up in the larger. */
   public static void joinDirectly(Segment added, Segment stored, Match match) {
     boolean swap = stored.rows < added.rows;
     Segment smaller = swap ? stored : added;
     var matches = new KeyMatches(added, stored, match);
-KeyIndex larger = (swap ? added : stored).idIndex;
+    KeyIndex larger = (swap ? added : stored).idIndex;
     KeyIndex.Scan scan = smaller.idIndex.new Scan(0);
     for (int count = scan.next(); count > 0; count = scan.next()) {
       for (int i = 0; i < count; i++) {
         int row = KeyIndex.rowOf(scan.entries()[i]);
-larger.find(KeyIndex.keyOf(scan.entries()[i]), other -> matches.add(swap ? other : row, swap ? row : other));
+        larger.find(
+            KeyIndex.keyOf(scan.entries()[i]),
+            other -> matches.add(swap ? other : row, swap ? row : other));
       }
     }
     matches.flush();
   }
-
-  
 }

@@ -36,7 +36,10 @@ final class KeyCandidates implements IdLookup.Candidate {
 
   @Override
   public void found(long entry, Segment stored) {
-    pending.computeIfAbsent(stored, in -> new InSegment(in, new LongArrayList(), new IntArrayList())).entries.add(entry);
+    pending
+        .computeIfAbsent(stored, in -> new InSegment(in, new LongArrayList(), new IntArrayList()))
+        .entries
+        .add(entry);
     if (++count == MAX_PENDING) {
       flush();
     }
@@ -60,7 +63,8 @@ final class KeyCandidates implements IdLookup.Candidate {
   }
 
   private void check(InSegment in) {
-    var matches = new KeyMatches(added, in.stored, (row, _, storedRow) -> in.pairs.add(row, storedRow));
+    var matches =
+        new KeyMatches(added, in.stored, (row, _, storedRow) -> in.pairs.add(row, storedRow));
     for (int at = 0; at < in.entries.size(); at++) {
       long entry = in.entries.get(at);
       in.stored.idIndex.find(KeyIndex.keyOf(entry), row -> matches.add(KeyIndex.rowOf(entry), row));

@@ -1,9 +1,7 @@
 package org.halvern.storage.ids;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.segment.Segment;
 
@@ -13,7 +11,6 @@ import org.halvern.storage.segment.Segment;
  */
 final class KeyMatches {
   private static final int MAX_PENDING = 1 << 20;
-  
 
   private final Segment added;
   private final IdJoin.Match match;
@@ -21,13 +18,13 @@ final class KeyMatches {
   private final LongArrayList pending = new LongArrayList();
 
   KeyMatches(Segment added, Segment stored, IdJoin.Match match) {
-this.stored = stored;
+    this.stored = stored;
     this.added = added;
     this.match = match;
   }
 
   void add(int newRow, int storedRow) {
-pending.add(KeyIndex.entry(newRow, storedRow));
+    pending.add(KeyIndex.entry(newRow, storedRow));
     if (pending.size() == MAX_PENDING) {
       flush();
     }
@@ -38,7 +35,7 @@ pending.add(KeyIndex.entry(newRow, storedRow));
     Arrays.sort(pending.buffer, 0, pending.size());
     for (int i = 0; i < pending.size(); i++) {
       long pair = pending.get(i);
-      
+
       int newRow = KeyIndex.rowOf(KeyIndex.keyOf(pair));
       if (Arrays.equals(added.ids.get(newRow), stored.ids.get(KeyIndex.rowOf(pair)))) {
         match.found(newRow, stored, KeyIndex.rowOf(pair));

@@ -1,6 +1,5 @@
 package org.halvern.site.write;
 
-import org.halvern.site.source.EventRelay;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -36,6 +35,7 @@ import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.Difference;
+import org.halvern.site.source.EventRelay;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.model.Keys;
@@ -244,6 +246,9 @@ final class ViewCheck {
       }
       long[] read = keys.toArray();
       assertThat(read).isEqualTo(Arrays.stream(read).sorted().distinct().toArray());
+      if (extent == Extent.ALL) {
+        checkWantedKeys(selection, patients, lanes, read);
+      }
       Map<Integer, List<Long>> found =
           Arrays.stream(read)
               .boxed()
@@ -264,6 +269,31 @@ final class ViewCheck {
       found.replaceAll((_, times) -> needed(times, extent));
       assertThat(found).isEqualTo(wanted);
     }
+  }
+
+  /** Each lane wants the keys from one of its own to another. */
+  private static void checkWantedKeys(
+      Timelines.Selection selection, int[] patients, int[] lanes, long[] all) {
+    var random = new SplittableRandom(all.length);
+    long[] wanted = new long[2 * lanes[patients.length - 1] + 2];
+    for (int from = 0, to = 1; from < all.length; to++) {
+      if (to == all.length || Keys.lane(all[to]) != Keys.lane(all[from])) {
+        int first = random.nextInt(from, to);
+        wanted[2 * Keys.lane(all[from])] = all[first];
+        wanted[2 * Keys.lane(all[from]) + 1] = all[random.nextInt(first, to)];
+        from = to;
+      }
+    }
+    LongPredicate isWanted =
+        key -> wanted[2 * Keys.lane(key)] <= key && key <= wanted[2 * Keys.lane(key) + 1];
+    var keys = new LongArrayList();
+    selection.read(
+        new Timelines.Batch(patients, lanes, wanted), Extent.ALL, Integer.MAX_VALUE, keys);
+    assertThat(
+            Arrays.mismatch(
+                Arrays.stream(keys.toArray()).filter(isWanted).toArray(),
+                Arrays.stream(all).filter(isWanted).toArray()))
+        .isEqualTo(-1);
   }
 
   /** All the instants of one patient. */

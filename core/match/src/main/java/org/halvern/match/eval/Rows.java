@@ -88,6 +88,18 @@ public final class Rows {
             + (datings == null ? 0 : 1));
   }
 
+  /** Lists the lanes that have a row, and returns how many. It may write one more. */
+  public int listLanes(int[] lanes) {
+    int count = 0;
+    for (int row = 0, last = -1; row < size; row++) {
+      int lane = Keys.lane(starts[row]);
+      lanes[count] = lane;
+      count += (last - lane) >>> 31;
+      last = lane;
+    }
+    return count;
+  }
+
   /** The first row after the lane of the given one. */
   public int endOfLane(int row) {
     long limit = Keys.origin(starts[row]) + Keys.NEVER;

@@ -10,6 +10,9 @@ public final class Sweeps {
   /** Past this many keys for each one sought, searching beats stepping. */
   private static final int KEYS_WORTH_A_SEARCH = 24;
 
+  /** With so many rows for each span, most lie outside all of their patient's. */
+  private static final int ROWS_WORTH_A_HULL = 6;
+
   private Sweeps() {}
 
   /** For each of {@code size} times, how many of the rows start before it plus {@code more}. */
@@ -113,6 +116,19 @@ public final class Sweeps {
 
   /** The rows that start at these offsets from a span. The spans' starts and ends both rise. */
   public static Rows near(Rows rows, Rows spans, Range offsets, Scratch scratch) {
+    if (rows.size == 0 || spans.size == 0) {
+      return Rows.NONE;
+    }
+    if (rows.size / ROWS_WORTH_A_HULL < spans.size) {
+      return sweptNear(rows, spans, offsets, scratch);
+    }
+    int lanes = 1 + Keys.lane(Math.max(rows.starts[rows.size - 1], spans.starts[spans.size - 1]));
+    Hulls hulls = Hulls.of(spans, offsets, lanes, scratch);
+    Rows inside = hulls.kept(rows, scratch);
+    return hulls.hasGaps() ? sweptNear(inside, spans, offsets, scratch) : inside;
+  }
+
+  private static Rows sweptNear(Rows rows, Rows spans, Range offsets, Scratch scratch) {
     long[] passes = scratch.longs(rows.size);
     ranks(spans, new Column(rows.starts, -offsets.min(), true), 1, rows.size, passes);
     long[] ends = spans.endsOrStarts();
@@ -167,8 +183,13 @@ public final class Sweeps {
     count = n;
     for (int i = n; i < rows.size; i++) {
       kept[count] = keys[i];
-      count +=
-          (int) ((thinning.width() - keys[Math.min(i + n, rows.size)] + kept[count - n]) >>> 63);
+      long reached = keys[Math.min(i + n, rows.size)] - thinning.width();
+      // The first test is usually enough, and does not wait for the step before.
+      if (keys[i - n] < reached) {
+        count++;
+      } else {
+        count += (int) ((kept[count - n] - reached) >>> 63);
+      }
     }
     return trimmed(kept, count);
   }

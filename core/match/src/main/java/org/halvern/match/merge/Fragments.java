@@ -1,12 +1,7 @@
 package org.halvern.match.merge;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Bits;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +11,6 @@ import org.jspecify.annotations.Nullable;
  * that it requires. Fragments are numbered site by site, and by rank.
  */
 final class Fragments {
-  /**
-   * What one site said of the tracked selectors.
-   *
-   * @param columns their holders, or null where all may be
-   * @param any the ranks of those who may hold some selector of the unit
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Holdings are never compared.
-  private record Holdings(List<long @Nullable []> columns, int heldByAll, long[] any) {}
 
   /** Each candidate's patient. */
   final int[] patients;
@@ -36,6 +23,10 @@ final class Fragments {
   final int[] held;
 
   private final Unit unit;
+
+  /** By tracked selector and source: the ranks of its holders, or null where all may be. */
+  private final long[] @Nullable [][] columns;
+
   private final long[] members;
   private final int[] membersBefore;
   private int openCandidates;
@@ -43,24 +34,33 @@ final class Fragments {
   Fragments(Unit unit, long[] candidateBits, Presence presence) {
     this.unit = unit;
     members = candidateBits;
+    columns = new long[unit.tracked().size()][][];
+    for (int tracked = 0; tracked < columns.length; tracked++) {
+      columns[tracked] = presence.holdersBySource(unit.tracked().get(tracked));
+    }
     membersBefore = Bits.countsBefore(candidateBits);
     patients = Bits.list(candidateBits, 0);
     openCandidates = patients.length;
     sourceEnds = new int[presence.sources.size()];
     int all = bits(unit.helping()) | bits(unit.undoing());
-    List<Holdings> holdings =
-        IntStream.range(0, patients.length == 0 ? 0 : sourceEnds.length)
-            .mapToObj(source -> holdings(presence, source, all))
-            .toList();
-    ranks = new IntArrayList(1 + holdings.stream().mapToInt(each -> Bits.count(each.any())).sum());
-    for (int source = 0; source < holdings.size(); source++) {
-      addCandidates(holdings.get(source).any(), presence.patientsAt(source));
+    int sources = patients.length == 0 ? 0 : sourceEnds.length;
+    long[][] any = new long[sources][];
+    int most = 0;
+    for (int source = 0; source < sources; source++) {
+      any[source] = holdersOfAny(presence, source, all);
+      most += Bits.count(any[source]);
+    }
+    ranks = new IntArrayList(1 + most);
+    for (int source = 0; source < sources; source++) {
+      addCandidates(any[source], presence.patientsAt(source));
       sourceEnds[source] = ranks.size();
     }
     candidates = new int[ranks.size()];
     held = new int[ranks.size()];
-    for (int source = 0; source < holdings.size(); source++) {
-      describe(source, holdings.get(source), presence.patientsAt(source));
+    for (int source = 0; source < sources; source++) {
+      if (start(source) < sourceEnds[source]) {
+        describe(source, all, presence.patientsAt(source));
+      }
     }
   }
 
@@ -114,33 +114,39 @@ final class Fragments {
     ranks.elementsCount = kept;
   }
 
-  private Holdings holdings(Presence presence, int source, int all) {
-    int count = presence.countAt(source);
-    List<long @Nullable []> columns =
-        unit.tracked().stream()
-            .map(selector -> presence.holdersAt(selector, source))
-            .collect(Collectors.toCollection(ArrayList::new));
-    int heldByAll = all;
-    long[] holders = Bits.none(count);
-    for (int tracked = 0; tracked < columns.size(); tracked++) {
-      long[] column = columns.get(tracked);
+  /** The ranks of those who may hold one of some {@link #bits} at a source. */
+  private long[] holdersOfAny(Presence presence, int source, int selectors) {
+    if (heldByAll(source, selectors) != 0) {
+      return Bits.all(presence.countAt(source));
+    }
+    long[] holders = Bits.none(presence.countAt(source));
+    for (int tracked = 0; tracked < columns.length; tracked++) {
+      long[] column = columns[tracked][source];
       if (column != null) {
-        heldByAll &= ~(1 << tracked);
         Bits.or(holders, column);
       }
     }
-    return new Holdings(columns, heldByAll, heldByAll == 0 ? holders : Bits.all(count));
+    return holders;
   }
 
-  private void describe(int source, Holdings holdings, int[] patientOf) {
+  private int heldByAll(int source, int selectors) {
+    int unreported = selectors;
+    for (int tracked = 0; tracked < columns.length; tracked++) {
+      unreported &= ~((columns[tracked][source] == null ? 0 : 1) << tracked);
+    }
+    return unreported;
+  }
+
+  private void describe(int source, int selectors, int[] patientOf) {
     int[] ofSite = ranks.buffer;
     int end = sourceEnds[source];
+    int unreported = heldByAll(source, selectors);
     for (int at = start(source); at < end; at++) {
       candidates[at] = Bits.rank(members, membersBefore, patientOf[ofSite[at]]);
+      held[at] = unreported;
     }
-    Arrays.fill(held, start(source), end, holdings.heldByAll());
-    for (int tracked = 0; tracked < holdings.columns().size(); tracked++) {
-      long[] column = holdings.columns().get(tracked);
+    for (int tracked = 0; tracked < columns.length; tracked++) {
+      long[] column = columns[tracked][source];
       for (int at = start(source); column != null && at < end; at++) {
         held[at] |= Bits.get(column, ofSite[at]) << tracked;
       }

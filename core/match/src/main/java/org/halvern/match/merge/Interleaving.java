@@ -6,82 +6,116 @@ import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Layers;
+import org.halvern.match.wire.Stretches;
 import org.halvern.match.wire.Weeks;
 
-/** Finds where two sites' stretches meet, in a batch. A site's own stretches never meet. */
+/** Finds where sites' stretches meet each other, or a witness. A site's own never meet. */
 final class Interleaving {
-  // A stretch is its lane, its first cell and its length, in one number.
-  private static final int CELL_BITS = 26;
-  private static final long CELL_MASK = (1L << CELL_BITS) - 1;
-  private static final long CELL_BIAS = 1L << (CELL_BITS - 1);
-
-  /** Is told the weeks that hold each of a lane's instants within reach of another site's. */
   interface Meetings {
-    void accept(int lane, IntArrayList weeks);
+    /**
+     * @param weeks those that hold each of a lane's instants within reach of another site's
+     * @param sources the sites of those instants, each as the bit of its number modulo 64
+     */
+    void accept(int lane, IntArrayList weeks, long sources);
   }
 
+  private final Records records;
   private final long reach;
-  private final Layers stretches;
-  private final IntArrayList runs = new IntArrayList();
+  private final Scratch scratch;
+  private final Layers layers;
+  private final ByteSource record = new ByteSource();
+  private final LongArrayList ofRecord = new LongArrayList();
+  private final IntArrayList weeks = new IntArrayList();
 
-  Interleaving(long reach, Scratch scratch) {
+  Interleaving(Records records, long reach, Scratch scratch) {
+    this.records = records;
     this.reach = reach;
-    stretches = new Layers(scratch);
+    this.scratch = scratch;
+    layers = new Layers(scratch);
   }
 
-  void startBatch() {
-    stretches.clear();
-  }
-
-  /** Reads a record's stretches. Lanes come in order. */
-  void add(int lane, ByteSource record) {
-    skip(record);
-    int count = runs.size() / 2;
-    LongArrayList list = stretches.next(lane, count);
-    long origin = ((long) lane << CELL_BITS) + CELL_BIAS;
-    long[] packed = list.buffer;
-    int[] cells = runs.buffer;
-    for (int run = 0, at = list.size(); run < count; run++) {
-      packed[at + run] =
-          ((origin + cells[2 * run]) << CELL_BITS) + cells[2 * run + 1] - cells[2 * run];
+  /** For a batch whose lane 0 is at a place of the inquiry. */
+  void find(int firstPlace, int lanes, Meetings meetings) {
+    layers.clear();
+    for (int lane = 0, number = records.first(firstPlace); lane < lanes; lane++) {
+      for (; number != records.first(firstPlace + lane + 1); number++) {
+        LongArrayList layer = layers.next(lane);
+        int before = layer.size();
+        layers.charge(read(number, lane, layer).size() - before);
+      }
     }
-    list.elementsCount += count;
-  }
-
-  void skip(ByteSource record) {
-    runs.elementsCount = 0;
-    Weeks.readCells(record, reach, runs);
-  }
-
-  void find(Meetings meetings) {
-    Rows sorted = stretches.merged();
-    IntArrayList weeks = new IntArrayList();
+    Rows sorted = layers.merged();
+    IntArrayList cells = new IntArrayList();
     int lane = 0;
     long latest = -1;
     for (int i = 0; i < sorted.size; i++) {
-      long first = sorted.starts[i] >>> CELL_BITS;
-      long last = first + (sorted.starts[i] & CELL_MASK);
+      long first = Stretches.firstPlace(sorted.starts[i]);
+      long last = Stretches.lastPlace(sorted.starts[i]);
       if (first <= latest) {
-        if (first >>> CELL_BITS != lane && !weeks.isEmpty()) {
-          meetings.accept(lane, weeks);
-          weeks.elementsCount = 0;
+        if (Stretches.laneOf(first) != lane) {
+          report(firstPlace, lane, cells, meetings);
+          lane = Stretches.laneOf(first);
         }
-        lane = (int) (first >>> CELL_BITS);
-        // The later of two near instants lies in both stretches, and the earlier is within reach.
-        Weeks.addRun(
-            weeks,
-            0,
-            Weeks.weekOf(startOf(first) - reach),
-            Weeks.weekOf(startOf(Math.min(last, latest))));
+        Weeks.addRun(cells, 0, Stretches.cellOf(first), Stretches.cellOf(Math.min(last, latest)));
+        last = Math.max(latest, last);
       }
-      latest = Math.max(latest, last);
+      latest = last;
     }
-    if (!weeks.isEmpty()) {
-      meetings.accept(lane, weeks);
-    }
+    report(firstPlace, lane, cells, meetings);
   }
 
-  private static long startOf(long cell) {
-    return ((cell & CELL_MASK) - CELL_BIAS) << Weeks.CELL_SHIFT;
+  private void report(int firstPlace, int lane, IntArrayList cells, Meetings meetings) {
+    if (cells.isEmpty()) {
+      return;
+    }
+    weeks.elementsCount = 0;
+    for (int at = 0; at < cells.size(); at += 2) {
+      // The later of two near instants lies in both stretches, and the earlier is within reach.
+      Weeks.addRun(
+          weeks,
+          0,
+          Weeks.weekOf(((long) cells.buffer[at] << Weeks.CELL_SHIFT) - reach),
+          Weeks.weekOf((long) cells.buffer[at + 1] << Weeks.CELL_SHIFT));
+    }
+    meetings.accept(lane, weeks, sourcesIn(firstPlace + lane, cells));
+    cells.elementsCount = 0;
+  }
+
+  /**
+   * The sites at which a place's patient was active in some runs of cells, as {@link Meetings}
+   * takes them.
+   */
+  long sourcesIn(int place, IntArrayList cells) {
+    long sources = 0;
+    for (int number = records.first(place); number < records.first(place + 1); number++) {
+      ofRecord.elementsCount = 0;
+      sources |= (touches(read(number, 0, ofRecord), cells) ? 1L : 0L) << records.source(number);
+    }
+    return sources;
+  }
+
+  private static boolean touches(LongArrayList stretches, IntArrayList cells) {
+    for (int at = 0, run = 0; at < stretches.size() && run < cells.size(); ) {
+      if (Stretches.cellOf(Stretches.lastPlace(stretches.buffer[at])) < cells.buffer[run]) {
+        at++;
+      } else if (Stretches.cellOf(Stretches.firstPlace(stretches.buffer[at]))
+          > cells.buffer[run + 1]) {
+        run += 2;
+      } else {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private LongArrayList read(int number, int lane, LongArrayList stretches) {
+    Stretches.read(
+        records.codes[records.source(number)],
+        records.open(number, record),
+        lane,
+        reach,
+        stretches,
+        scratch);
+    return stretches;
   }
 }

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The patients that one request is about. Its ranges are numbered from 0. */
 final class Scope {
   private final RangeLists.View view;
-  private final int[] ranks;
+  private final RankRuns ranks;
   private final int fromRange;
   private final long[] mask;
   final int ranges;
   final int sitePatients;
 
-  Scope(RangeLists.View view, int[] ranks, int fromRange, int toRange, long[] mask) {
+  Scope(RangeLists.View view, RankRuns ranks, int fromRange, int toRange, long[] mask) {
     this.view = view;
     this.ranks = ranks;
     this.fromRange = fromRange;
@@ -52,42 +52,37 @@ final class Scope {
     return BitSet.valueOf(between(from, to)).stream().limit(most).map(at -> from + at);
   }
 
-  /** Says more of a member of a set, given its slice and its place there. */
+  /** Says more of a range's members of a set, given their ordinals. */
   interface Detail {
-    void write(int slice, int index, ByteSink out);
+    void write(int[] ordinals, ByteSink out);
   }
 
-  /** {@link Sections} of a set that is given as ordinals, slice by slice. */
-  Slice sections(List<int[]> slices, @Nullable Detail detail) {
-    byte[] rangeOf = view.ranges();
-    int[] ends = new int[ranges + 1];
-    for (int[] slice : slices) {
-      for (int ordinal : slice) {
-        ends[(rangeOf[ordinal] & 0xff) - fromRange + 1]++;
-      }
-    }
+  /** {@link Sections} of a set of ordinals, which is given in slices of whole words. */
+  Slice sections(List<long[]> slices, @Nullable Detail detail) {
+    int[] firstWords = new int[fromRange + ranges + 1];
     for (int range = 0; range < ranges; range++) {
-      ends[range + 1] += ends[range];
+      firstWords[fromRange + range + 1] =
+          firstWords[fromRange + range] + Math.ceilDiv(count(range), Long.SIZE);
     }
-    int[] members = new int[ends[ranges]];
-    long[] places = new long[detail == null ? 0 : members.length];
-    for (int slice = 0; slice < slices.size(); slice++) {
-      int[] ordinals = slices.get(slice);
-      for (int index = 0; index < ordinals.length; index++) {
-        int at = ends[(rangeOf[ordinals[index]] & 0xff) - fromRange]++;
-        members[at] = ranks[ordinals[index]];
-        if (detail != null) {
-          places[at] = ((long) slice << Integer.SIZE) | index;
-        }
+    long[] byRank = new long[firstWords[fromRange + ranges] + 1];
+    int first = 0;
+    for (long[] slice : slices) {
+      for (int word = 0; word < slice.length; word++) {
+        ranks.addRanks(first + word, slice[word], firstWords, byRank);
       }
+      first += slice.length;
     }
     return Sections.write(
         ranges,
         (out, range) -> {
-          int from = range == 0 ? 0 : ends[range - 1];
-          Sets.write(members, from, ends[range], count(range), out);
-          for (int at = from; detail != null && at < ends[range]; at++) {
-            detail.write((int) (places[at] >>> Integer.SIZE), (int) places[at], out);
+          long[] set =
+              Arrays.copyOfRange(
+                  byRank, firstWords[fromRange + range], firstWords[fromRange + range + 1]);
+          Sets.write(set, count(range), out);
+          if (detail != null) {
+            int[] members = Bits.list(set, 0);
+            Arrays.setAll(members, at -> ordinals(range)[members[at]]);
+            detail.write(members, out);
           }
         });
   }

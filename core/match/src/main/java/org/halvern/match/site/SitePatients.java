@@ -1,6 +1,5 @@
 package org.halvern.match.site;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.Arrays;
@@ -17,7 +16,7 @@ public final class SitePatients {
   private static final int MASKS_KEPT = 64;
 
   private final RangeLists ordinals = new RangeLists();
-  private final IntArrayList ranks = new IntArrayList();
+  private final RankRuns.Builder ranks = new RankRuns.Builder();
   private final Cache<Integer, Mask> masks =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MASKS_KEPT).build();
 
@@ -30,8 +29,9 @@ public final class SitePatients {
    * @param names by ordinal
    */
   public synchronized void catchUp(int patientCount, IntFunction<byte[]> names) {
-    for (int ordinal = ranks.size(); ordinal < patientCount; ordinal++) {
-      ranks.add(ordinals.add(Ranges.of(names.apply(ordinal)), ordinal));
+    for (int ordinal = ordinals.size(); ordinal < patientCount; ordinal++) {
+      int range = Ranges.of(names.apply(ordinal));
+      ranks.add(ordinal, range, ordinals.add(range, ordinal));
     }
   }
 
@@ -44,7 +44,7 @@ public final class SitePatients {
     }
     return new Scope(
         view,
-        ranks.buffer,
+        ranks.build(),
         request.fromRange(),
         request.toRange(),
         mask(view, request.fromRange(), request.toRange()));

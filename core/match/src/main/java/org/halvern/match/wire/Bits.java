@@ -63,9 +63,34 @@ public final class Bits {
     return count;
   }
 
+  /** The set of some increasing numbers. */
+  public static long[] of(int[] members, int from, int to, int limit) {
+    long[] bits = none(limit);
+    long word = 0;
+    for (int at = from, last = -1; at < to; at++) {
+      int index = members[at] >>> 6;
+      word = (word & ~((last - index) >> 31)) | (1L << members[at]);
+      bits[index] = word;
+      last = index;
+    }
+    return bits;
+  }
+
+  /** The set of the places at which a byte is 1 and not 0. There are 64 for each word. */
+  public static long[] ofFlags(byte[] flags) {
+    long[] bits = new long[flags.length / Long.SIZE];
+    for (int at = 0; at < flags.length; at += Long.BYTES) {
+      bits[at >>> 6] |= (ByteSource.word(flags, at) * 0x0102040810204080L) >>> 56 << at;
+    }
+    return bits;
+  }
+
   /** The members, each plus {@code offset}. */
   public static int[] list(long[] bits, int offset) {
-    int[] members = new int[count(bits)];
+    return list(bits, offset, new int[count(bits)]);
+  }
+
+  static int[] list(long[] bits, int offset, int[] members) {
     for (int word = 0, at = 0; word < bits.length; word++) {
       for (long rest = bits[word]; rest != 0; rest &= rest - 1) {
         members[at++] = offset + word * Long.SIZE + Long.numberOfTrailingZeros(rest);

@@ -91,29 +91,6 @@ public final class ByteSink {
     return writeUnsigned(slice.size()).write(slice);
   }
 
-  /** Begins what {@link #endSized} ends, and returns where. */
-  public int startSized() {
-    reserve(1);
-    return size++;
-  }
-
-  /**
-   * Puts the length of what has been written since before it, unless that is nothing. Returns the
-   * sink's size.
-   */
-  public int endSized(int start) {
-    int length = size - start - 1;
-    if (length < 0x80) {
-      bytes[start] = (byte) length;
-      size -= (length - 1) >>> 31;
-    } else {
-      byte[] written = Arrays.copyOfRange(bytes, start + 1, size);
-      size = start;
-      writeSized(Slice.of(written));
-    }
-    return size;
-  }
-
   /** What has been written, which is not copied. */
   public Slice slice() {
     return slice(0, size);

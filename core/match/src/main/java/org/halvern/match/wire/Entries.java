@@ -22,6 +22,11 @@ public final class Entries {
     return ((((long) lane << TIME_BITS) + time + TIME_BIAS) << CHANNEL_BITS) | channel;
   }
 
+  /** Above every entry of the lane, and no later one. */
+  static long endOf(int lane) {
+    return (lane + 1L) << (TIME_BITS + CHANNEL_BITS);
+  }
+
   static int lane(long entry) {
     return (int) (entry >>> (TIME_BITS + CHANNEL_BITS));
   }

@@ -13,6 +13,8 @@ import org.halvern.match.eval.Scratch;
  * many short ones.
  */
 public final class Layers {
+  private static final int FIRST_CAPACITY = 64;
+
   private final List<LongArrayList> layers = new ArrayList<>();
   private final Scratch scratch;
   private int lane = -1;
@@ -32,18 +34,23 @@ public final class Layers {
     numbers = 0;
   }
 
-  /** The list to which a record's numbers are to be added, with room for so many. */
-  public LongArrayList next(int recordLane, int most) {
+  /**
+   * The list to which a record's numbers are to be added. It has room for one, and must keep that.
+   */
+  public LongArrayList next(int recordLane) {
     layer = recordLane == lane ? layer + 1 : 0;
     lane = recordLane;
     if (layer == layers.size()) {
-      layers.add(new LongArrayList());
+      layers.add(new LongArrayList(FIRST_CAPACITY));
     }
-    numbers += most;
-    scratch.charge(most);
-    LongArrayList list = layers.get(layer);
-    list.ensureCapacity(list.size() + most + 1);
-    return list;
+    return layers.get(layer);
+  }
+
+  /** Counts the numbers that a record has added, or other rows as so many. */
+  public void charge(long added) {
+    numbers += added;
+    Scratch.checkFits(numbers);
+    scratch.charge(added);
   }
 
   public Rows merged() {

@@ -9,10 +9,14 @@ public final class Sections {
   private final int[] ends;
 
   public Sections(Slice all, int ranges) {
-    bytes = all.array();
+    this(all.reader(), ranges);
+  }
+
+  Sections(ByteSource in, int ranges) {
+    bytes = in.array();
     starts = new int[ranges];
     ends = new int[ranges];
-    ByteSource in = all.reader();
+
     for (int range = 0; range < ranges; range++) {
       int length = in.readInt();
       starts[range] = in.position();

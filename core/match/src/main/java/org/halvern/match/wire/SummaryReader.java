@@ -1,13 +1,11 @@
 package org.halvern.match.wire;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
@@ -28,21 +26,16 @@ public final class SummaryReader {
 
   private final Form form;
   private final Scratch scratch;
-  private final int channelBits;
+
   private final int[] wide;
   private final RowsBuilder[] wideRows;
   private final Layers entries;
   private final @Nullable BlurredCells cells;
-  private long batchLongs;
 
   public SummaryReader(Form form, Scratch scratch) {
     this.form = form;
     this.scratch = scratch;
-    channelBits = form.channelBits();
-    wide =
-        IntStream.range(0, form.channels.size())
-            .filter(c -> !form.channels.get(c).isPlain())
-            .toArray();
+    wide = form.wideChannels;
     wideRows = new RowsBuilder[wide.length];
     entries = new Layers(scratch);
     cells = form.cellShift == 0 ? null : new BlurredCells(form.cellShift, scratch);
@@ -50,28 +43,33 @@ public final class SummaryReader {
   }
 
   public void startBatch() {
-    batchLongs = 0;
+
     entries.clear();
     Arrays.setAll(wideRows, _ -> new RowsBuilder(scratch));
   }
 
-  /** Lanes come in order. The record's stretches, if it has any, have been read. */
-  public void add(int lane, int site, ByteSource record) {
+  /** Lanes come in order. */
+  public void add(int lane, int site, StepReader code, ByteSource record) {
     for (int i = 0; i < wide.length; i++) {
       readRows(lane, site, form.channels.get(wide[i]), record, wideRows[i]);
     }
-    if (record.remaining() > 0 && cells == null) {
-      readExact(lane, record);
-    } else if (record.remaining() > 0) {
-      readBlurred(lane, record);
+    if (record.remaining() > 0) {
+      LongArrayList layer = entries.next(lane);
+      int first = layer.size();
+      code.read(record, layer, scratch);
+      entries.charge(layer.size() - first);
+      if (cells == null) {
+        toExactEntries(lane, layer.buffer, first, layer.size());
+      } else {
+        toBlurredEntries(lane, layer.buffer, first, layer.size());
+      }
     }
   }
 
   private void readRows(int lane, int site, Leaf leaf, ByteSource in, RowsBuilder rows) {
     long start = Keys.of(lane, Weeks.ORIGIN);
     int count = in.readCount();
-    batchLongs += (long) Rows.COLUMNS * count;
-    Scratch.checkFits(batchLongs);
+    entries.charge((long) Rows.COLUMNS * count);
     for (int left = count; left > 0; left--) {
       start += in.readSigned();
       long end = leaf.ends() == Leaf.Ends.NONE ? start : start + in.readSigned();
@@ -89,72 +87,38 @@ public final class SummaryReader {
     }
   }
 
-  private LongArrayList room(int lane, int most) {
-    batchLongs += most;
-    Scratch.checkFits(batchLongs);
-    return entries.next(lane, most);
-  }
-
-  private void readExact(int lane, ByteSource in) {
-    LongArrayList list =
-        room(lane, in.remaining() < Scratch.LARGE ? in.remaining() : in.countUnsigned());
-    long[] read = list.buffer;
-    int count = list.size();
-    byte[] bytes = in.array();
-    int end = in.position() + in.remaining();
-    int bits = channelBits;
-    long mask = (1L << bits) - 1;
-    long first = in.readUnsigned();
+  /** The next two turn a record's steps into entries where they lie. */
+  private static void toExactEntries(int lane, long[] steps, int first, int end) {
     long entry =
         Entries.of(lane, Times.startOfDay(Weeks.ORIGIN), 0)
-            + ByteSource.unzigzag(first >>> bits >>> 1) * unit(first >>> bits);
-    read[count++] = entry + (first & mask);
-    for (int at = in.position(); at < end; ) {
-      long word = ByteSource.word(bytes, at);
-      long number = ByteSource.numberAt(word);
-      at += ByteSource.lengthAt(word);
-      entry += (number >>> bits >>> 1) * unit(number >>> bits);
-      read[count++] = entry + (number & mask);
+            + ByteSource.unzigzag(Steps.distance(steps[first])) * unit(steps[first]);
+    steps[first] = entry + (Steps.tag(steps[first]) >>> 1);
+    steps[end] = -1;
+    for (int at = Math.min(first + 1, end); steps[at] >= 0; at++) {
+      entry += Steps.distance(steps[at]) * unit(steps[at]);
+      steps[at] = entry + (Steps.tag(steps[at]) >>> 1);
     }
-    list.elementsCount = count;
+  }
+
+  private void toBlurredEntries(int lane, long[] steps, int first, int end) {
+    int shift = form.cellShift;
+    long firstCell = (Weeks.ORIGIN >> shift) + ByteSource.unzigzag(Steps.distance(steps[first]));
+    long cell = Entries.of(lane, firstCell << shift, 0);
+    steps[first] = cell + Steps.tag(steps[first]);
+    steps[end] = -1;
+    long inCell = 0;
+    for (int at = Math.min(first + 1, end); steps[at] >= 0; at++) {
+      long distance = Steps.distance(steps[at]);
+      long stays = (distance - 2) >> 63;
+      cell += ((distance - 1) & ~stays) << (shift + Entries.CHANNEL_BITS);
+      inCell = ((inCell + distance * Entries.SECOND) | BlurredCells.NOT_FIRST) & stays;
+      steps[at] = cell + inCell + Steps.tag(steps[at]);
+    }
   }
 
   /** What a day adds to an entry if the step is odd, and otherwise a second. */
   private static long unit(long step) {
     return Entries.SECOND + (-(step & 1) & (Entries.SECOND * (Times.SECONDS_PER_DAY - 1)));
-  }
-
-  private void readBlurred(int lane, ByteSource in) {
-    int shift = form.cellShift;
-    Golomb.Reader bits = new Golomb.Reader(in);
-    int count = 1 + bits.read(SummaryWriter.USUAL_COUNT_BITS);
-    checkArgument(count / Byte.SIZE <= in.remaining(), "a message ends early");
-    LongArrayList list = room(lane, count);
-    long[] read = list.buffer;
-    int first = list.size();
-    long firstCell =
-        (Weeks.ORIGIN >> shift)
-            + ByteSource.unzigzag(bits.read(SummaryWriter.USUAL_HISTORY_SHIFT - shift));
-    int width = channelBits;
-    long mask = (1L << width) - 1;
-    int gapOrder = SummaryWriter.USUAL_GAP_SHIFT - shift;
-    int cellShift = shift + Entries.CHANNEL_BITS;
-    long entry = Entries.of(lane, firstCell << shift, 0);
-    read[first] = entry + (bits.peek() & mask);
-    bits.skip(width);
-    for (int at = first + 1; at < first + count; at++) {
-      long word = bits.peek();
-      long step = word >>> width;
-      long moves = -(step & 1);
-      long rest = step >>> 1;
-      bits.skip(width + 2 + ((Golomb.lengthAt(rest, gapOrder) - 1) & (int) moves));
-      long inLaterCell = ((entry >> cellShift) + Golomb.number(rest, gapOrder) + 1) << cellShift;
-      long inSameCell = (entry | BlurredCells.NOT_FIRST) + (rest & 1) * Entries.SECOND;
-      entry = inSameCell ^ ((inSameCell ^ inLaterCell) & moves);
-      read[at] = entry + (word & mask);
-    }
-    bits.finish();
-    list.elementsCount = first + count;
   }
 
   /** The batch, for an evaluator. */

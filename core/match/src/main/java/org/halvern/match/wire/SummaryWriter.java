@@ -3,11 +3,9 @@ package org.halvern.match.wire;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Merges;
 import org.halvern.match.eval.Rows;
@@ -20,51 +18,32 @@ import org.halvern.model.Times;
  * Writes a site's summaries of a batch, lane by lane. {@link SummaryReader} reads them.
  *
  * <pre>
- * record  = [ cells ] { count row* } ( exact* | blurred )    rows for each channel that is not plain
- * row     = zigzag(start - last) ends key visit dating       each only if its leaf has it
- * exact   = (2 * distance + inDays) * 2^channelBits + channel
- * blurred = count firstCell channel { channel ( 00 | 01 | 1 cellsSkipped ) }
+ * record = { count row* } step*                        rows for each channel that is not plain
+ * row    = zigzag(start - last) ends key visit dating  each only if its leaf has it
  * </pre>
  *
- * <p>The plain channels come together, in order of time. Exact entries are varints, of which the
- * first counts from the origin, zigzag. Blurred ones are bits and {@link Golomb} codes: 00 is the
- * same instant, and 01 a later one in the same cell.
+ * <p>The plain channels come together as {@link Steps}, in order of time. The first counts from the
+ * origin, zigzag. An exact step's tag is twice its channel, plus 1 if its distance is in days. A
+ * blurred one's is its channel, and its distance is 0 for the same instant, or else 1 more than the
+ * cells that it moves on.
  */
 public final class SummaryWriter {
-  static final int USUAL_COUNT_BITS = 1;
-
-  /** As powers of 2 of seconds: visits lie weeks apart, and histories start within years. */
-  static final int USUAL_GAP_SHIFT = 21;
-
-  static final int USUAL_HISTORY_SHIFT = 28;
-
   private static final long DAY = Times.SECONDS_PER_DAY;
 
+  public final Steps steps;
+
   private final Form form;
-  private final int channelBits;
   private final List<Rows> channels;
-  private final Rows active;
   private final int[] wide;
   private final int[] nextRows;
-  private final long[] entries;
-  private final IntArrayList runs = new IntArrayList();
   private final LongIntHashMap visitNumbers = new LongIntHashMap();
-  private int nextEntry;
-  private int nextActive;
   private long times;
-  private long stretches;
 
-  /**
-   * @param active the instants of the form's stretches
-   */
-  public SummaryWriter(Form form, List<Rows> channels, Rows active, Scratch scratch) {
+  public SummaryWriter(Form form, List<Rows> channels, int lanes, Scratch scratch) {
     this.form = form;
     this.channels = channels;
-    this.active = active;
-    channelBits = form.channelBits();
-    checkArgument(channelBits <= Entries.CHANNEL_BITS, "a summary has too many channels");
-    wide =
-        IntStream.range(0, channels.size()).filter(c -> !form.channels.get(c).isPlain()).toArray();
+    checkArgument(channels.size() <= 1 << Entries.CHANNEL_BITS, "a summary has too many channels");
+    wide = form.wideChannels;
     nextRows = new int[wide.length];
     List<Rows> plain = new ArrayList<>();
     for (int channel = 0; channel < channels.size(); channel++) {
@@ -72,7 +51,18 @@ public final class SummaryWriter {
         plain.add(entriesOf(channels.get(channel), channel, scratch));
       }
     }
-    entries = Merges.merged(plain, scratch).starts;
+    Rows entries = Merges.merged(plain, scratch);
+    steps =
+        new Steps(entries.size == 0 ? new long[0] : entries.starts, new int[lanes], form.tags());
+    for (int lane = 0, at = 0; lane < lanes; lane++) {
+      if (Entries.lane(entries.starts[at]) == lane) {
+        at =
+            form.cellShift == 0
+                ? toExactSteps(entries.starts, at)
+                : toBlurredSteps(entries.starts, at);
+      }
+      steps.ends()[lane] = at;
+    }
   }
 
   private static Rows entriesOf(Rows rows, int channel, Scratch scratch) {
@@ -89,22 +79,14 @@ public final class SummaryWriter {
     return times;
   }
 
-  public long stretches() {
-    return stretches;
-  }
-
   /** Lanes must come in order, none left out. One with nothing to report writes nothing. */
-  public void write(int lane, ByteSink out) {
-    long end = Keys.of(lane, Keys.NEVER);
-    boolean isEmpty = Entries.lane(entries[nextEntry]) != lane && active.starts[nextActive] > end;
+  public void write(int lane, StepWriter code, ByteSink out) {
+    boolean isEmpty = steps.start(lane) == steps.ends()[lane];
     for (int i = 0; i < wide.length; i++) {
-      isEmpty &= channels.get(wide[i]).starts[nextRows[i]] > end;
+      isEmpty &= channels.get(wide[i]).starts[nextRows[i]] > Keys.of(lane, Keys.NEVER);
     }
     if (isEmpty) {
       return;
-    }
-    if (form.stretches != null) {
-      writeStretches(lane, form.stretches.reach(), out);
     }
     for (int i = 0; i < wide.length; i++) {
       nextRows[i] =
@@ -113,31 +95,7 @@ public final class SummaryWriter {
     if (!visitNumbers.isEmpty()) {
       visitNumbers.clear();
     }
-    if (form.cellShift == 0) {
-      writeExact(lane, out);
-    } else {
-      writeBlurred(lane, out);
-    }
-  }
-
-  private void writeStretches(int lane, long reach, ByteSink out) {
-    long origin = Keys.of(lane, 0);
-    long[] keys = active.starts;
-    int from = nextActive;
-    nextActive = keys[from] - origin < Keys.NEVER ? active.endOfLane(from) : from;
-    runs.elementsCount = 0;
-    runs.ensureCapacity(2 * (nextActive - from) + 2);
-    int[] ends = runs.buffer;
-    int size = 0;
-    for (int at = from, last = Integer.MIN_VALUE / 2; at < nextActive; at++) {
-      int first = Weeks.cellOf(keys[at] - origin);
-      ends[size] = first;
-      size += 2 & ((last + 1 - first) >> 31);
-      ends[size - 1] = last = Weeks.cellOf(keys[at] - origin + reach);
-    }
-    runs.elementsCount = size;
-    stretches += runs.size() / 2;
-    Weeks.writeCells(runs.buffer, 0, runs.size(), reach, out);
+    code.write(steps, lane, out);
   }
 
   private int writeRows(Rows rows, int from, int lane, Leaf leaf, ByteSink out) {
@@ -170,58 +128,49 @@ public final class SummaryWriter {
     return to;
   }
 
-  private void writeExact(int lane, ByteSink out) {
-    int first = nextEntry;
+  /** The next two turn a lane's entries into steps where they lie, and return where they end. */
+  private int toExactSteps(long[] entries, int first) {
+    int lane = Entries.lane(entries[first]);
+    long limit = Entries.endOf(lane);
+    long last = Entries.of(lane, Times.startOfDay(Weeks.ORIGIN), 0) >>> Entries.CHANNEL_BITS;
     int at = first;
     int distinct = 0;
-    for (long last = Times.startOfDay(Weeks.ORIGIN); Entries.lane(entries[at]) == lane; at++) {
-      long time = Entries.time(entries[at]);
-      long distance = time - last;
-      long days = distance / DAY;
-      boolean inDays = days * DAY == distance;
-      long amount = inDays ? days : distance;
-      long step = 2 * (at == first ? ByteSink.zigzag(amount) : amount) + (inDays ? 1 : 0);
-      out.writeUnsigned((step << channelBits) | Entries.channel(entries[at]));
-      distinct += at == first || distance != 0 ? 1 : 0;
+    for (long isFirst = 1; entries[at] < limit; at++, isFirst = 0) {
+      long time = entries[at] >>> Entries.CHANNEL_BITS;
+      long seconds = time - last;
+      long days = seconds / DAY;
+      long rest = seconds - days * DAY;
+      long inDays = ~(rest | -rest) >> 63;
+      long amount = seconds + ((days - seconds) & inDays);
+      entries[at] =
+          Steps.of(
+              (amount << isFirst) ^ (amount >> 63),
+              2 * Entries.channel(entries[at]) - (int) inDays);
+      distinct += (int) (isFirst | (-seconds >>> 63));
       last = time;
     }
     times += distinct;
-    nextEntry = at;
+    return at;
   }
 
-  private void writeBlurred(int lane, ByteSink out) {
-    int first = nextEntry;
-    int past = first;
-    while (Entries.lane(entries[past]) == lane) {
-      past++;
-    }
-    nextEntry = past;
-    if (first == nextEntry) {
-      return;
-    }
+  private int toBlurredSteps(long[] entries, int first) {
     int shift = form.cellShift;
-    long last = Entries.time(entries[first]);
-    Golomb.Writer bits = new Golomb.Writer(out, past - first + 2);
-    bits.write(nextEntry - first - 1, USUAL_COUNT_BITS);
-    bits.write(
-        ByteSink.zigzag((last >> shift) - (Weeks.ORIGIN >> shift)), USUAL_HISTORY_SHIFT - shift);
-    int order = USUAL_GAP_SHIFT - shift;
-    bits.append(Entries.channel(entries[first]), channelBits);
+    long limit = Entries.endOf(Entries.lane(entries[first]));
+    long last = entries[first] >>> Entries.CHANNEL_BITS;
+    entries[first] =
+        Steps.of(
+            ByteSink.zigzag((Entries.time(entries[first]) >> shift) - (Weeks.ORIGIN >> shift)),
+            Entries.channel(entries[first]));
+    int at = first + 1;
     long cellCount = 1;
-    for (int at = first + 1; at < past; at++) {
-      long time = Entries.time(entries[at]);
+    for (; entries[at] < limit; at++) {
+      long time = entries[at] >>> Entries.CHANNEL_BITS;
       long cells = (time >> shift) - (last >> shift);
-      long moves = -cells >> 63;
-      long gap = (cells - 1) & moves;
-      long step =
-          (((Golomb.code(gap, order) << 1) | 1) & moves) | ((((last - time) >>> 63) << 1) & ~moves);
-      bits.append(
-          Entries.channel(entries[at]) | (step << channelBits),
-          channelBits + 2 + ((Golomb.length(gap, order) - 1) & (int) moves));
-      cellCount -= moves;
+      entries[at] = Steps.of(cells + ((last - time) >>> 63), Entries.channel(entries[at]));
+      cellCount += -cells >>> 63;
       last = time;
     }
     times += cellCount;
-    bits.finish();
+    return at;
   }
 }

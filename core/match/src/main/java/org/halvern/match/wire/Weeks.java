@@ -6,7 +6,7 @@ import com.carrotsearch.hppc.IntArrayList;
 
 /**
  * The fixed grids of time. Requests name whole <em>weeks</em>, of 7.6 days, and replies place
- * stretches and witnesses in <em>cells</em>, of 18 hours. Both travel as runs: first and last.
+ * stretches and witnesses in <em>cells</em>, of 18 hours. Weeks travel as runs: first and last.
  */
 public final class Weeks {
   public static final int CELL_SHIFT = 16;
@@ -17,10 +17,9 @@ public final class Weeks {
   static final long ORIGIN = 2_220 * SECONDS;
 
   /** Visits lie some weeks apart, and the first some years from the origin. */
-  private static final int USUAL_CELLS_BITS = 6;
-
   private static final int USUAL_WEEKS_BITS = 3;
-  private static final int FIRST_GAP_BITS = 6;
+
+  private static final int FIRST_GAP_BITS = 9;
 
   /** As a focus, it stands for all time. */
   public static final Slice NO_RUNS = noRuns();
@@ -54,39 +53,21 @@ public final class Weeks {
   }
 
   public static void writeWeeks(IntArrayList runs, ByteSink out) {
-    writeRuns(runs.buffer, 0, runs.size(), weekOf(ORIGIN), USUAL_WEEKS_BITS, 0, out);
-  }
-
-  public static void readWeeks(ByteSource in, IntArrayList runs) {
-    readRuns(in, weekOf(ORIGIN), USUAL_WEEKS_BITS, 0, runs);
-  }
-
-  /** Each run is known to cover {@code reach} seconds. */
-  public static void writeCells(int[] runs, int from, int to, long reach, ByteSink out) {
-    writeRuns(runs, from, to, cellOf(ORIGIN), USUAL_CELLS_BITS, cellOf(reach), out);
-  }
-
-  public static void readCells(ByteSource in, long reach, IntArrayList runs) {
-    readRuns(in, cellOf(ORIGIN), USUAL_CELLS_BITS, cellOf(reach), runs);
-  }
-
-  private static void writeRuns(
-      int[] runs, int from, int to, int origin, int gapBits, int shortest, ByteSink out) {
-    Golomb.Writer bits = new Golomb.Writer(out, to - from + 1);
-    bits.write((to - from) / 2, 1);
-    for (int at = from; at < to; at += 2) {
-      if (at == from) {
-        bits.write(ByteSink.zigzag(runs[at] - origin), gapBits + FIRST_GAP_BITS);
+    int[] ends = runs.buffer;
+    Golomb.Writer bits = new Golomb.Writer(out, runs.size() + 1);
+    bits.write(runs.size() / 2, 1);
+    for (int at = 0; at < runs.size(); at += 2) {
+      if (at == 0) {
+        bits.write(ByteSink.zigzag(ends[at] - weekOf(ORIGIN)), FIRST_GAP_BITS);
       } else {
-        bits.write(runs[at] - runs[at - 1] - 2, gapBits);
+        bits.write(ends[at] - ends[at - 1] - 2, USUAL_WEEKS_BITS);
       }
-      bits.write(runs[at + 1] - runs[at] - shortest, 0);
+      bits.write(ends[at + 1] - ends[at], 0);
     }
     bits.finish();
   }
 
-  private static void readRuns(
-      ByteSource in, int origin, int gapBits, int shortest, IntArrayList runs) {
+  public static void readWeeks(ByteSource in, IntArrayList runs) {
     Golomb.Reader bits = new Golomb.Reader(in);
     int count = bits.read(1);
     checkArgument(count / Byte.SIZE <= in.remaining(), "a message ends early");
@@ -96,10 +77,10 @@ public final class Weeks {
     for (int run = 0, last = 0; run < count; run++) {
       int first =
           run == 0
-              ? origin + (int) ByteSource.unzigzag(bits.read(gapBits + FIRST_GAP_BITS))
-              : last + 2 + bits.read(gapBits);
+              ? weekOf(ORIGIN) + (int) ByteSource.unzigzag(bits.read(FIRST_GAP_BITS))
+              : last + 2 + bits.read(USUAL_WEEKS_BITS);
       ends[at++] = first;
-      ends[at++] = last = first + shortest + bits.read(0);
+      ends[at++] = last = first + bits.read(0);
     }
     runs.elementsCount = at;
     bits.finish();

@@ -32,10 +32,12 @@ public final class KeyReader {
   final AskedPatients asked = new AskedPatients();
 
   private final Stretches stretches = new Stretches();
+  private final Narrowing narrowing = new Narrowing();
   private final KeyRuns runs = new KeyRuns();
   private final long[] step = new long[2 * PLACES_PER_STEP + Long.SIZE];
   private Extent extent = Extent.ALL;
   private LongArrayList keys = NO_KEYS;
+  private long @Nullable [] wanted;
   private int limit;
   private int firstKey;
 
@@ -50,6 +52,7 @@ public final class KeyReader {
     reader.asked.become(batch);
     reader.runs.clear();
     reader.extent = extent;
+    reader.wanted = extent == Extent.ALL ? batch.wanted() : null;
     reader.limit = limit;
     reader.keys = keys;
     reader.firstKey = keys.size();
@@ -67,6 +70,9 @@ public final class KeyReader {
   }
 
   private void addStretches(KeySource source, int dayShift) {
+    if (wanted != null && dayShift == BY_TIME) {
+      narrowing.apply(source, stretches, wanted);
+    }
     long[] counted = source.counted(stretches);
     if (extent == Extent.SOME) {
       stretches.shorten(counted == null ? SOME_ROWS : SOME_MOMENTS);

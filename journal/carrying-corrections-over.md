@@ -25,6 +25,13 @@ Only the last was built.
 - A FHIR resource has no earlier reading, since the corrected version may be gone. Its old spelling and a drug's old dates follow from today's event. For a value or a range, the load stops.
 - A discharge names the open stay that it now ends. If that stay's admission and span were both retracted, the first load with kept rows retracts the discharge by id.
 
+## Two more stops
+
+An independent test with the released 0.3.0 found two loads that ended with exit code 0 and a wrong cohort (`CorrectionsElsewhereTest`).
+
+- **A corrected end row that is only now paired.** The span and the discharge took the row's uncorrected time. Moving them too was the obvious mend, but that time has also decided which start the row ends and which stays are joined, and a dealt load may have the start at another site. So the command says which events end at a corrected row (`EndRows`), and the site stops if they are new to it (`CorrectedEnds`).
+- **An event that was moved to another site.** There it is a plain write, often under a new id, which no load can find. The first site has only a retraction. Stopping at every retraction would bury the few that matter, so it stops where the row's stamp is that of a released part. Once compaction has dropped the stamp, any older part counts.
+
 ## What went wrong
 
 - An old release's id can be today's too: an open stay has the same ids until a delta closes it. So once a source has kept rows, only a row whose codes differ is carried over, and never a visit.

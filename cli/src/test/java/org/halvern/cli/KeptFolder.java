@@ -89,6 +89,13 @@ final class KeptFolder {
     cluster.run("up").succeeded();
   }
 
+  /** Loads one of the inputs that an archive has into site a again. */
+  static Run reload(TestCluster cluster, String source, Object... options) {
+    Path input = cluster.directory().root().resolve("inputs").resolve(source);
+    Stream<Object> words = Stream.of("--site", "a", input, "--source", source, "--replace");
+    return cluster.run("load", Stream.concat(words, Stream.of(options)).toArray());
+  }
+
   static void unpack(Path archive, Path root) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), root, _ -> true);

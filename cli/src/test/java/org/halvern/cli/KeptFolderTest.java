@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -124,15 +125,20 @@ class KeptFolderTest {
     List<Event> corrections = Fate.CORRECTED.among(events());
     assertThat(corrections).isNotEmpty().hasSameSizeAs(Fate.UNTOUCHED.among(pinned));
 
-    var stops = new StringBuilder();
+    List<String> stops = new ArrayList<>();
     for (String format : KeptDataSets.SITES.keySet()) {
       Run load = KeptDataSets.load(cluster, format, "--replace", "--yes").succeeded();
-      stops.append(load.out()).append(load.err());
+      load.out()
+          .lines()
+          .dropWhile(line -> !line.startsWith("--yes has overridden"))
+          .skip(1)
+          .takeWhile(line -> line.startsWith(" "))
+          .forEach(stops::add);
     }
     List<Event> reloaded = events();
     // Three placeholders, a dose that was not given, an order without its end, and an end row.
     List<Event> named =
-        corrections.stream().filter(event -> stops.indexOf(event.id()) >= 0).toList();
+        corrections.stream().filter(event -> stops.toString().contains(event.id())).toList();
     assertThat(named)
         .map(Event::code)
         .as("the corrections that cannot be carried over")
@@ -143,6 +149,7 @@ class KeptFolderTest {
             "NDC:00003089421",
             "RXNORM:205323",
             "SNOMED:302497006");
+    assertThat(stops).as("the stops that --yes overrode").hasSameSizeAs(named);
     assertThat(reloaded).containsAll(named);
     assertThat(described(Fate.RETRACTED.among(reloaded))).as("revived").isEmpty();
     assertThat(

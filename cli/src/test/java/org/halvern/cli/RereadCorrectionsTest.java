@@ -3,7 +3,6 @@ package org.halvern.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
@@ -55,9 +54,14 @@ class RereadCorrectionsTest {
     assertThat(shown("[12]")).as("later corrections").containsExactly("2 HCPCS:45378 2020-02-02");
   }
 
-  /** It paired no discharge. All events of 11 were retracted, and all of 12 corrected. */
+  /** It paired no discharge. All events of 11 were retracted, and all of 12 made earlier. */
   @Test
   void aRetractedStayThatWasLeftOpenGainsNoDischarge() {
+    assertThat(reload("stays").expect(2).err())
+        .containsOnlyOnce("at site a")
+        .contains("(DISCHARGE) was corrected");
+    reload("stays", "--yes").succeeded();
+    assertThat(shown("11")).isEmpty();
     for (int load = 0; load < 2; load++) {
       reload("stays").succeeded();
       assertThat(shown("11")).isEmpty();
@@ -97,9 +101,7 @@ class RereadCorrectionsTest {
   }
 
   private static Run reload(String source, Object... options) {
-    Path input = CLUSTER.directory().root().resolve("inputs").resolve(source);
-    Stream<Object> words = Stream.of("--site", "a", input, "--source", source, "--replace");
-    return CLUSTER.run("load", Stream.concat(words, Stream.of(options)).toArray());
+    return KeptFolder.reload(CLUSTER, source, options);
   }
 
   private static List<Event> eventsOf(String patients) {

@@ -2,6 +2,7 @@ package org.halvern.storage;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,6 +75,12 @@ public final class NewestRows implements AutoCloseable {
   /** False only if the row was there at that stamp. */
   public boolean mayBeBornAfter(long stamp, Row row) {
     return stamp < pin.state.horizon() || row.source.born(row.number) > stamp;
+  }
+
+  /** The row's stamp, or all that it may have had if compaction has dropped that. */
+  public Range<Long> possibleBirths(Row row) {
+    long born = row.source.born(row.number);
+    return Range.closed(born, born == 0 ? pin.state.horizon() : born);
   }
 
   /** The sources that rows name, until compaction has dropped the last of each. */

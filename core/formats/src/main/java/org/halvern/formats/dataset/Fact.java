@@ -63,6 +63,10 @@ public final class Fact {
   String partOf = "";
   StayRows.Edge edge = StayRows.Edge.NONE;
   @Nullable RowPart part;
+
+  /** That of another row, once it has given this one its end. */
+  @Nullable Fact endedBy;
+
   double value = Double.NaN;
   Bound bound = Bound.EXACT;
   String unit = "";
@@ -110,6 +114,11 @@ public final class Fact {
   public Fact until(@Nullable When when) {
     end = when;
     return this;
+  }
+
+  void endWith(Fact other) {
+    end = other.start;
+    endedBy = other;
   }
 
   /** Says that it has not ended, whatever end is written. */

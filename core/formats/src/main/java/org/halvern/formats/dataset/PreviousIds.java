@@ -57,6 +57,9 @@ final class PreviousIds {
     var ids = new PreviousIds(rows, history);
     List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
     ids.tellOfSuperseded(entries, outcomes);
+    if (!ids.earlierEvents.isEmpty() || history.terms().replacesLegacy()) {
+      EndRows.tellOfCorrected(outcomes, history.terms().corrections());
+    }
     return Reasons.tiedToVisits(outcomes, history.terms().corrections());
   }
 

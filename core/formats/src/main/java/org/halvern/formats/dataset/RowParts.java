@@ -144,7 +144,7 @@ final class RowParts {
 
   private static void end(Mark start, Mark end) {
     if (start.fact.end == null) {
-      start.fact.until(end.fact.start);
+      start.fact.endWith(end.fact);
     }
     keepOwnCode(end);
   }

@@ -83,7 +83,7 @@ final class StayRows {
                 .filter(mark -> IN_TIME.compare(mark, start) >= 0)
                 .findFirst()
                 .orElse(own.getLast());
-        start.fact.until(end.fact.start);
+        start.fact.endWith(end.fact);
       }
     }
   }
@@ -104,7 +104,7 @@ final class StayRows {
           && end != null
           && (end.visit().isEmpty()
               || (waiting.visit().isEmpty() && !admitted.contains(end.visit())))) {
-        waiting.fact.until(end.fact.start);
+        waiting.fact.endWith(end.fact);
         waiting = null;
         spare = null;
       }

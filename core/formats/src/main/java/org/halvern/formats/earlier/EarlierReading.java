@@ -1,5 +1,6 @@
 package org.halvern.formats.earlier;
 
+import java.util.Optional;
 import org.halvern.formats.NormalText;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
@@ -17,6 +18,18 @@ public final class EarlierReading {
     return NormalText.of(earlier.withId(BEFORE_ID + RowIds.own(earlier.id())));
   }
 
+  /** Of a row that now gives another event its end. */
+  public static Event ofEnd(Event end, Event ended) {
+    Event reading = of(end);
+    return reading.withId(RowIds.withPrevious(reading.id(), ended.id()));
+  }
+
+  /** The importer's id of that other event, if the reading is one {@link #ofEnd}. */
+  public static Optional<String> endedBy(Event reading) {
+    String rest = reading.id().substring(RowIds.own(reading.id()).length()).strip();
+    return rest.isEmpty() ? Optional.empty() : Optional.of(rest);
+  }
+
   /** For an event of a data set's load. */
   public static boolean isOne(Event sent) {
     return sent.id().startsWith(BEFORE_ID);
@@ -24,6 +37,6 @@ public final class EarlierReading {
 
   /** The id that the release gave the event. */
   public static String idIn(Event reading) {
-    return reading.id().substring(BEFORE_ID.length());
+    return RowIds.own(reading.id()).substring(BEFORE_ID.length());
   }
 }

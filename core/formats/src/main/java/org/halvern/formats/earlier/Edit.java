@@ -42,6 +42,16 @@ public record Edit(Event before, Event after) {
     return !before.code().equals(after.code());
   }
 
+  /** Whether the event no longer says that this happened to this patient at this time. */
+  public boolean displaces() {
+    return after.deleted()
+        || changesCode()
+        || !before.patient().equals(after.patient())
+        || ((before.details().dateAlone() && after.details().dateAlone())
+            ? before.localDate() != after.localDate()
+            : TIME.differs(before, after));
+  }
+
   /** Why the change cannot be made in that event. */
   public Optional<String> conflictWith(Event today) {
     if (bothChange(Event::code, today)) {

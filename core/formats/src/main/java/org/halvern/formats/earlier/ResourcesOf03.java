@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class ResourcesOf03 {
   private ResourcesOf03() {}
 
+  public static boolean mayBeReadOtherwise(Event today) {
+    return mayBeSpelledOtherwise(today) || today.hasValue() || hasRange(today) || isDrug(today);
+  }
+
   public static boolean mayBeSpelledOtherwise(Event today) {
     return Stream.concat(Stream.of(today.code()), today.details().rowCodes().stream())
         .anyMatch(code -> !CodeSystems.underOtherLevel(code).equals(code));

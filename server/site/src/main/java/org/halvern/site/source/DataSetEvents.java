@@ -53,8 +53,7 @@ final class DataSetEvents {
     if (ListedPatient.isOne(sent)) {
       takeListed(sent.patient());
     } else if (EarlierReading.isOne(sent)) {
-      unsettled(corrections.ofFormerId(batch.finder, EarlierReading.idIn(sent)))
-          .forEach(found -> findings.reread.noteEdit(batch.asStored(sent, found.id()), found));
+      takeReading(sent);
     } else if (claim != null) {
       Optional.ofNullable(shared.legacy()).ifPresent(rows -> rows.take(claim, sent, batch.finder));
     } else {
@@ -260,6 +259,20 @@ final class DataSetEvents {
     noteReread(sent, withCorrectedEnd(event, ids), ids, correction);
   }
 
+  private void takeReading(Event sent) {
+    String ended = EarlierReading.endedBy(sent).orElse(null);
+    for (Event found :
+        unsettled(corrections.ofFormerId(batch.finder, EarlierReading.idIn(sent))).toList()) {
+      Event reading = batch.asStored(sent, found.id());
+      if (ended == null) {
+        findings.reread.noteEdit(reading, found);
+      } else if (!request.followsKeptRowsOf(Differences.tableOf(sent))
+          && CorrectedEnds.isNew(ended, corrections, batch.finder)) {
+        findings.reread.noteEnd(reading, found, shared.ids().of(ended).stored());
+      }
+    }
+  }
+
   private boolean endsRetractedStay(Event sent, Event event) {
     if (corrections.isEmpty() || !sent.code().equals(Codes.DISCHARGE)) {
       return false;
@@ -277,8 +290,13 @@ final class DataSetEvents {
   private void noteReread(Event sent, Event event, Ids ids, Event correction) {
     Stream<Event> found;
     if (!ids.resource().isEmpty() && !StoredIds.isOfFirstRelease(correction.id())) {
-      if (correction.deleted()
-          || !(request.replacesEarlierRelease() || ResourcesOf03.mayBeSpelledOtherwise(event))) {
+      boolean mayBeStale =
+          correction.deleted()
+              ? request.replacesEarlierRelease()
+                  && ResourcesOf03.mayBeReadOtherwise(event)
+                  && EarlierCorrections.partWith(correction, shared, batch).isPresent()
+              : request.replacesEarlierRelease() || ResourcesOf03.mayBeSpelledOtherwise(event);
+      if (!mayBeStale) {
         return;
       }
       found = Stream.of(correction);

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.earlier.ResourcesOf03;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 
@@ -41,6 +43,7 @@ final class EarlierCorrections {
           (old, now) -> now.endsWith(old) || now.endsWith(CodeSystems.underOtherLevel(old)),
           (_, _) -> true);
 
+  private final BatchComparison.Shared shared;
   private final LoadRequest request;
   private final StoredCorrections corrections;
   private final BatchComparison batch;
@@ -57,6 +60,7 @@ final class EarlierCorrections {
   private final Set<String> covered = new HashSet<>();
 
   EarlierCorrections(BatchComparison.Shared shared, BatchComparison batch, RereadRows rows) {
+    this.shared = shared;
     this.request = shared.request();
     this.corrections = shared.corrections();
     this.batch = batch;
@@ -67,18 +71,42 @@ final class EarlierCorrections {
     return batch.finder.find(correction.id() + SETTLED).isPresent();
   }
 
+  /** A correction across sites that may have brought this row. Compaction forgets which did. */
+  static Optional<Outcome> partWith(
+      Event correction, BatchComparison.Shared shared, BatchComparison batch) {
+    return batch
+        .finder
+        .find(correction.id())
+        .map(shared.stored()::possibleBirths)
+        .flatMap(shared.request().notes()::releasedIn);
+  }
+
   void carryOver() {
     edits.putAll(rows.edits);
     rows.ofResources.values().forEach(this::traceInResource);
     edits.values().forEach(edit -> correctionsByRow.put(rowOf(edit), edit.after()));
     LIKENESSES.forEach(this::findHeirs);
     edits.forEach(this::carryOver);
+    Set<Event> settled = new LinkedHashSet<>();
+    edits.values().forEach(edit -> settled.add(edit.after()));
+    rows.ends.stop(request, corrections, settled);
+    settled.forEach(this::settle);
     rows.loneDischarges.forEach(
         discharge -> correct(discharge, Event.retraction(discharge.id(), 2)));
   }
 
+  private void settle(Event correction) {
+    String source = SourceNames.correctionsOf(correction.details().source());
+    batch.newEvents.add(
+        Event.retraction(correction.id() + SETTLED, 1).with(Details.NONE.withSource(source)));
+  }
+
   private void traceInResource(Event correction) {
     String id = correction.id();
+    if (correction.deleted()) {
+      edits.put(id, new Edit(rows.leftOut.get(id).getFirst(), correction));
+      return;
+    }
     Original original = StoredCorrections.storedOriginal(batch.finder, id).orElse(null);
     String code = original == null ? Original.codeOf(correction) : original.code();
     List<Event> events = rows.leftOut.get(id);
@@ -113,8 +141,6 @@ final class EarlierCorrections {
 
   private void carryOver(String id, Edit stored) {
     Event correction = stored.after();
-    String source = SourceNames.correctionsOf(correction.details().source());
-    batch.newEvents.add(Event.retraction(id + SETTLED, 1).with(Details.NONE.withSource(source)));
     var edit = new Edit(stored.before(), corrections.asRevised(correction));
     List<Event> further =
         rows.leftOut.get(id).stream().filter(event -> covered.add(event.id())).toList();
@@ -154,7 +180,12 @@ final class EarlierCorrections {
     if (hasNewCode && !rows.ofResources.containsKey(id) && !isOfWholeRow(edit)) {
       return Optional.of("the other events of that row were not corrected alike");
     } else if (edit.after().deleted()) {
-      return Optional.empty();
+      return partWith(edit.after(), shared, batch)
+          .map(
+              part ->
+                  ("a correction that spans sites, such as %s (%s), may have moved it to another"
+                          + " site, where it keeps the earlier reading")
+                      .formatted(part.getCorrectionId(), String.join(", ", part.getSitesList())));
     } else if (heir == null) {
       return Optional.of("it stands for an event that the row has lost");
     } else if (edit.changesCode() && !further.isEmpty()) {

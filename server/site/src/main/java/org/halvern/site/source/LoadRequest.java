@@ -18,6 +18,7 @@ import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.SiteNotes;
 import org.halvern.site.state.Sources;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.SourceRows;
@@ -32,6 +33,7 @@ public final class LoadRequest {
   private final String site;
   private final String name;
   private final Map<String, Source> sources;
+  private final SiteNotes notes;
   private final LoadOrder order;
   private final boolean seemsRepeated;
   private final Stops stops;
@@ -45,11 +47,13 @@ public final class LoadRequest {
       String site,
       String name,
       Map<String, Source> sources,
+      SiteNotes notes,
       LoadOrder order,
       boolean seemsRepeated) {
     this.site = site;
     this.name = name;
     this.sources = sources;
+    this.notes = notes;
     this.order = order;
     this.seemsRepeated = seemsRepeated;
     stops = new Stops(order);
@@ -72,7 +76,7 @@ public final class LoadRequest {
   }
 
   public static LoadRequest plain(String site, boolean seemsRepeated) {
-    return new LoadRequest(site, "", Map.of(), LoadOrder.PLAIN, seemsRepeated);
+    return new LoadRequest(site, "", Map.of(), new SiteNotes(), LoadOrder.PLAIN, seemsRepeated);
   }
 
   String site() {
@@ -85,6 +89,10 @@ public final class LoadRequest {
 
   Map<String, Source> sources() {
     return sources;
+  }
+
+  SiteNotes notes() {
+    return notes;
   }
 
   public LoadOrder order() {

@@ -19,7 +19,14 @@ final class RereadRows {
   /** Those of stays that were retracted while an earlier release left them open. */
   final List<Event> loneDischarges = new ArrayList<>();
 
+  final CorrectedEnds ends = new CorrectedEnds();
+
   private long heapBytes;
+
+  void noteEnd(Event reading, Event correction, String endedId) {
+    ends.note(new Edit(reading, correction), endedId);
+    heapBytes += Held.inEvent(reading) + Held.inEvent(correction);
+  }
 
   void noteEdit(Event reading, Event correction) {
     edits.put(correction.id(), new Edit(reading, correction));
@@ -46,6 +53,7 @@ final class RereadRows {
     ofResources.putAll(more.ofResources);
     leftOut.putAll(more.leftOut);
     loneDischarges.addAll(more.loneDischarges);
+    ends.add(more.ends);
     heapBytes += more.heapBytes;
   }
 

@@ -2,6 +2,8 @@ package org.halvern.site.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +31,7 @@ public final class SiteNotes {
   /** The arrivals of the parts that are not settled, by stamp. */
   private final NavigableMap<Long, Note> waiting = new TreeMap<>();
 
-  private final Map<Long, Note> settlements = new HashMap<>();
+  private final NavigableMap<Long, Note> settlements = new TreeMap<>();
 
   /** The parts that wait or were released. A repeat of one gets its stamp. */
   private final Map<CorrectionPart, Long> stamps = new HashMap<>();
@@ -61,6 +63,14 @@ public final class SiteNotes {
   /** What became of a part, once the log has settled it. */
   public synchronized Optional<Outcome> outcomeOf(long stamp) {
     return Optional.ofNullable(settlements.get(stamp)).map(Note::getOutcome);
+  }
+
+  /** The first part with one of these stamps that has taken effect. */
+  public synchronized Optional<Outcome> releasedIn(Range<Long> partStamps) {
+    return Maps.subMap(settlements, partStamps).values().stream()
+        .map(Note::getOutcome)
+        .filter(part -> part.getState() == Outcome.State.RELEASED)
+        .findFirst();
   }
 
   /** Whether the log has had a part of the correction that names the site. */

@@ -236,7 +236,13 @@ public final class BulkLoader {
       order = order.with(LoadRequest.idsOf(sources.get(order.insteadOf())));
     }
     var request =
-        new LoadRequest(site, asked.source(), sources.all(), order, /* seemsRepeated= */ false);
+        new LoadRequest(
+            site,
+            asked.source(),
+            sources.all(),
+            state.contents().notes(),
+            order,
+            /* seemsRepeated= */ false);
     return load(request, change, admitted(site, sent), extent);
   }
 

@@ -13,6 +13,7 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.site.proto.Source;
+import org.halvern.site.state.SiteNotes;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.StoreOptions;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ final class OldMemosTest {
             "a",
             "fhir",
             Map.of("fhir", Source.newBuilder().setGeneration(1).build()),
+            new SiteNotes(),
             order,
             false);
     List<String> removed = new ArrayList<>();

@@ -1,6 +1,6 @@
 """Writes made-up inputs of any size: datasets.py FORMAT ROWS FOLDER. Needs the duckdb package.
 
-FORMAT is omop-csv, omop-parquet, synthea, fhir or vocabulary. A patient has 100 rows: 10 visits at 200
+FORMAT is omop-csv, omop-parquet, synthea, fhir, meds or vocabulary. A patient has 100 rows: 10 visits at 200
 organizations, and 90 lab results with 10,000 codes. The columns are those that the real formats have.
 For a vocabulary, ROWS counts concepts, and each has about 12 rows in concept_ancestor.
 """
@@ -129,6 +129,16 @@ def fhir():
     )
 
 
+def meds():
+    write(
+        "data/0.parquet",
+        """SELECT p subject_id, born::TIMESTAMP "time", 'MEDS_BIRTH' code, NULL::FLOAT numeric_value FROM patients
+        UNION ALL SELECT p, t, if(stay, 'HOSPITAL_ADMISSION', 'VISIT//OP'), NULL FROM visits
+        UNION ALL SELECT p, t, 'LOINC//' || loinc(test), amount::FLOAT FROM labs ORDER BY 1, 2""",
+        "format parquet",
+    )
+
+
 def vocabulary():
     """The first 10,000 concepts are the lab tests. Concept n's ancestors are n/4, n/16 and so on to the root."""
     words = WORDS.split()
@@ -158,6 +168,7 @@ FOLDER.mkdir(parents=True)
     "omop-parquet": lambda: omop(".parquet", "format parquet", parts=""),
     "synthea": synthea,
     "fhir": fhir,
+    "meds": meds,
     "vocabulary": vocabulary,
 }[FORMAT]()
 for job in jobs:

@@ -120,13 +120,13 @@ final class ConceptList {
     int start = place & (PAGE_BYTES - 1);
     int codeBytes = intAt(place, CODE_BYTES);
     int formerBytes = intAt(place, FORMER_BYTES);
-    String code = new String(page.array(), start + TEXTS, codeBytes, UTF_8);
+    byte[] texts = new byte[codeBytes + formerBytes];
+    page.get(start + TEXTS, texts);
+    String code = new String(texts, 0, codeBytes, UTF_8);
     return new Listed(
         page.getLong(start),
         code,
-        formerBytes == 0
-            ? code
-            : new String(page.array(), start + TEXTS + codeBytes, formerBytes, UTF_8),
+        formerBytes == 0 ? code : new String(texts, codeBytes, formerBytes, UTF_8),
         page.get(start + STANDARD) != 0);
   }
 }

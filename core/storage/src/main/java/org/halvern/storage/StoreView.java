@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 import org.halvern.model.query.Threshold;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.read.CodeCatalog;
@@ -35,6 +36,8 @@ import org.halvern.storage.state.Visibility;
  * it nor its selections may be used.
  */
 public final class StoreView implements Timelines, AutoCloseable {
+  private static final int MOST_PARTS_OF_A_SMALL_PROBE = 64;
+
   private final StoreHead.Pin pin;
   private final Visibility visibility;
   private final PatientTable patients;
@@ -75,7 +78,7 @@ public final class StoreView implements Timelines, AutoCloseable {
   @Override
   public boolean hasEvents(Selector selector) {
     CodeFilter filter = filterOf(selector);
-    if (!filter.isFiltered) {
+    if (!filter.isFiltered || isSmall(selector)) {
       return catalog.get().hasEvents(filter);
     }
     // It may have to test every row before it returns false.
@@ -87,9 +90,21 @@ public final class StoreView implements Timelines, AutoCloseable {
     return cache.latestEvents.latestTime(layers, Instant.now().getEpochSecond());
   }
 
-  /** A single code is not worth a place in the cache. */
   private CodeFilter filterOf(Selector selector) {
-    return selector instanceof Selector.Named ? CodeFilter.of(selector) : cache.flatten(selector);
+    return isSmall(selector) ? CodeFilter.of(selector) : cache.flatten(selector);
+  }
+
+  /** A query probes once, and for a few codes the caches cost more than the work. */
+  private static boolean isSmall(Selector probe) {
+    int[] parts = {0};
+    return !Selectors.has(
+        probe,
+        part ->
+            ++parts[0] > MOST_PARTS_OF_A_SMALL_PROBE
+                || !(part instanceof Selector.Named
+                    || part instanceof Selector.AnyOf
+                    || part instanceof Selector.Valued
+                    || part instanceof Selector.Having));
   }
 
   @Override

@@ -112,6 +112,7 @@ public final class ListTimelines implements Timelines {
 
       private void read(
           Predicate<Event> wanted, Batch batch, Extent extent, int limit, LongArrayList keys) {
+        long[] edges = extent == Extent.ALL ? batch.wanted() : null;
         for (int i = 0; i < batch.patients().length && keys.size() <= limit; i++) {
           int lane = batch.lanes()[i];
           accepted(batch.patients()[i], selector)
@@ -120,7 +121,10 @@ public final class ListTimelines implements Timelines {
               .distinct()
               .sorted()
               .limit(extent == Extent.SOME ? 3 : Long.MAX_VALUE)
-              .forEach(instant -> keys.add(Keys.of(lane, instant)));
+              .map(instant -> Keys.of(lane, instant))
+              .filter(
+                  key -> edges == null || (edges[2 * lane] <= key && key <= edges[2 * lane + 1]))
+              .forEach(keys::add);
         }
       }
     };

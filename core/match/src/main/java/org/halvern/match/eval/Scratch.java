@@ -52,6 +52,8 @@ public final class Scratch implements AutoCloseable {
 
   private final int[] used = new int[Integer.SIZE];
   private final LongArrayList list = new LongArrayList();
+  private final List<LongArrayList> spareLists = new ArrayList<>();
+  private int listsOut;
   private long heldLongs;
   private long chargedLongs;
   private long limit = SHARE_LONGS;
@@ -152,6 +154,16 @@ public final class Scratch implements AutoCloseable {
     return list;
   }
 
+  /** Another empty list. It lasts until the batch ends, and whoever fills it counts its numbers. */
+  public LongArrayList newList() {
+    if (listsOut == spareLists.size()) {
+      spareLists.add(new LongArrayList());
+    }
+    LongArrayList spare = spareLists.get(listsOut++);
+    spare.elementsCount = 0;
+    return spare;
+  }
+
   /** Takes back an array that was the last of its size to be given out. Any other stays out. */
   @SuppressWarnings("ReferenceEquality") // It must be that very array.
   void release(long[] array) {
@@ -180,6 +192,14 @@ public final class Scratch implements AutoCloseable {
     if (list.buffer.length > KEPT_LONGS / 4) {
       list.release();
     }
+    long listed = 0;
+    for (int at = 0; listsOut > 0 && at < spareLists.size(); at++) {
+      listed += spareLists.get(at).buffer.length;
+    }
+    if (listed > KEPT_LONGS / 4) {
+      spareLists.clear();
+    }
+    listsOut = 0;
     chargedLongs = 0;
     if (isBeyondShare) {
       isBeyondShare = false;

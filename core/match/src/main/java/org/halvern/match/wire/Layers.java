@@ -13,7 +13,6 @@ import org.halvern.match.eval.Scratch;
  * many short ones.
  */
 public final class Layers {
-  private static final int FIRST_CAPACITY = 64;
 
   private final List<LongArrayList> layers = new ArrayList<>();
   private final Scratch scratch;
@@ -25,23 +24,19 @@ public final class Layers {
     this.scratch = scratch;
   }
 
+  /** Each batch starts with this. */
   public void clear() {
-    if (numbers > Scratch.BATCH_LONGS / 2) {
-      layers.clear();
-    }
-    layers.forEach(list -> list.elementsCount = 0);
+    layers.clear();
     lane = -1;
     numbers = 0;
   }
 
-  /**
-   * The list to which a record's numbers are to be added. It has room for one, and must keep that.
-   */
+  /** The list to which a record's numbers are to be added. It must keep room for one more. */
   public LongArrayList next(int recordLane) {
     layer = recordLane == lane ? layer + 1 : 0;
     lane = recordLane;
     if (layer == layers.size()) {
-      layers.add(new LongArrayList(FIRST_CAPACITY));
+      layers.add(scratch.newList());
     }
     return layers.get(layer);
   }

@@ -2,6 +2,7 @@ package org.halvern.match.wire;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Primitives;
 import java.lang.reflect.Constructor;
@@ -31,7 +32,21 @@ public final class RecordCodec {
 
   private record Shape(List<Field> fields, Constructor<?> constructor) {}
 
-  private record Field(Type type, boolean nullable, Method accessor) {}
+  private record Field(Kind type, boolean nullable, Method accessor) {}
+
+  /** A declared type, looked into once. */
+  private record Kind(Class<?> plain, @Nullable Kind item, List<?> constants) {
+    static Kind of(Type type) {
+      if (type instanceof ParameterizedType collection) {
+        return new Kind(
+            (Class<?>) collection.getRawType(),
+            of(collection.getActualTypeArguments()[0]),
+            List.of());
+      }
+      Class<?> plain = Primitives.wrap((Class<?>) type);
+      return new Kind(plain, null, plain.isEnum() ? List.of(plain.getEnumConstants()) : List.of());
+    }
+  }
 
   private static final ClassValue<Shape> SHAPES =
       new ClassValue<>() {
@@ -44,7 +59,7 @@ public final class RecordCodec {
                     .map(
                         c ->
                             new Field(
-                                c.getGenericType(),
+                                Kind.of(c.getGenericType()),
                                 c.getAnnotatedType().isAnnotationPresent(Nullable.class),
                                 c.getAccessor()))
                     .toList(),
@@ -74,7 +89,7 @@ public final class RecordCodec {
   public static Slice encode(Record message) {
     ByteSink out = new ByteSink().writeUnsigned(VERSION);
     try {
-      new Writer(out, new IdentityHashMap<>()).write(message, message.getClass());
+      new Writer(out, new IdentityHashMap<>()).record(message, message.getClass());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(e);
     }
@@ -86,7 +101,7 @@ public final class RecordCodec {
     ByteSource in = bytes.reader();
     checkArgument(in.readUnsigned() == VERSION, "a message is not of version %s", VERSION);
     try {
-      return type.cast(new Reader(in, new ArrayList<>()).read(type, 0));
+      return type.cast(new Reader(in, new ArrayList<>()).record(type, 0));
     } catch (ReflectiveOperationException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("a damaged message", e);
     }
@@ -94,7 +109,7 @@ public final class RecordCodec {
 
   private record Writer(ByteSink out, IdentityHashMap<Object, Integer> written) {
     @SuppressWarnings("EnumOrdinal") // VERSION covers the order of constants too.
-    void write(Object value, Type type) throws ReflectiveOperationException {
+    void write(Object value, Kind type) throws ReflectiveOperationException {
       switch (value) {
         case Integer number -> out.writeSigned(number);
         case Long number -> out.writeSigned(number);
@@ -106,10 +121,10 @@ public final class RecordCodec {
         case Collection<?> items -> {
           out.writeUnsigned(items.size());
           for (Object item : items) {
-            write(item, ((ParameterizedType) type).getActualTypeArguments()[0]);
+            write(item, requireNonNull(type.item()));
           }
         }
-        default -> record(value, (Class<?>) type);
+        default -> record(value, type.plain());
       }
     }
 
@@ -140,16 +155,17 @@ public final class RecordCodec {
   }
 
   private record Reader(ByteSource in, List<Object> read) {
-    Object read(Type type, int depth) throws ReflectiveOperationException {
+    Object read(Kind type, int depth) throws ReflectiveOperationException {
       checkArgument(depth <= MAX_DEPTH, "a message is nested too deeply");
-      if (type instanceof ParameterizedType collection) {
+      Class<?> plain = type.plain();
+      Kind item = type.item();
+      if (item != null) {
         List<Object> items = new ArrayList<>();
         for (int left = in.readCount(); left > 0; left--) {
-          items.add(read(collection.getActualTypeArguments()[0], depth + 1));
+          items.add(read(item, depth + 1));
         }
-        return collection.getRawType() == Set.class ? Set.copyOf(items) : List.copyOf(items);
+        return plain == Set.class ? Set.copyOf(items) : List.copyOf(items);
       }
-      Class<?> plain = Primitives.wrap((Class<?>) type);
       if (plain == Integer.class) {
         return (int) in.readSigned();
       } else if (plain == Long.class) {
@@ -158,13 +174,13 @@ public final class RecordCodec {
         return Double.longBitsToDouble(Long.reverseBytes(in.readUnsigned()));
       } else if (plain == Boolean.class) {
         return in.readUnsigned() != 0;
-      } else if (plain.isEnum()) {
-        return plain.getEnumConstants()[in.readInt()];
+      } else if (!type.constants().isEmpty()) {
+        return type.constants().get(in.readInt());
       } else if (plain == String.class) {
         return new String(in.readSized().toArray(), UTF_8);
       } else if (plain == Slice.class) {
         return in.readSized();
-      } else if (plain.isRecord()) {
+      } else if (!plain.isInterface()) {
         return record(plain, depth);
       }
       List<Class<?>> cases = CASES.get(plain);

@@ -80,7 +80,7 @@ public final class StepWriter {
       byte[] bytes = out.room(MOST_STEP_BYTES * (end - next + 1));
       int at = out.size();
       // Records are short, and a loop of this shape is not compiled into three.
-      for (long left = end - next; left != 0; left = end - next) {
+      while ((long) end - next != 0) {
         long step = steps[next++];
         int symbol = StepCode.symbol(step);
         int word = wordOf(context | symbol);

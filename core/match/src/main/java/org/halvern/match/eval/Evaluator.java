@@ -8,6 +8,7 @@ import java.util.List;
 import org.halvern.match.plan.Births;
 import org.halvern.match.plan.Op;
 import org.halvern.match.plan.Program;
+import org.halvern.match.plan.Unit;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
 import org.halvern.model.Times;
@@ -32,6 +33,11 @@ public final class Evaluator {
   private final Scratch scratch;
   private final Results known;
   private long longsUnderTest;
+
+  /** By their last condition. */
+  private final IntObjectHashMap<ChainSearch> searches = new IntObjectHashMap<>();
+
+  private long longsUnderSearch;
   private Inputs inputs = (_, _) -> Rows.NONE;
 
   /** Rows that a patient must have one of to match. */
@@ -51,6 +57,9 @@ public final class Evaluator {
     inputs = batch;
     known.clear();
     longsUnderTest = 0;
+    searches.clear();
+    searches.put(Unit.NONE, new ChainSearch(scratch));
+    longsUnderSearch = 0;
     needed = null;
   }
 
@@ -100,7 +109,37 @@ public final class Evaluator {
       case Op.Clip clip ->
           Clipping.clipped(rows(clip.of(), isNeeded), clip.times(), clip.dates(), scratch);
       case Op.Instants instants -> Sweeps.distinctStarts(rows(instants.of(), isNeeded), scratch);
+      case Op.Earliest earliest -> {
+        ChainSearch search = search(earliest.conditions(), isNeeded);
+        yield search == null
+            ? rows(earliest.all(), isNeeded)
+            : earliest.ofEnds() ? search.ends : search.starts();
+      }
     };
+  }
+
+  /** Null for a patient whose instants do not all fit at once, which sweeps do not need. */
+  private @Nullable ChainSearch search(int conditions, boolean isNeeded) {
+    ChainSearch search = searches.get(conditions);
+    if (search != null || longsUnderSearch > Scratch.MOST_INSTANTS) {
+      return search;
+    }
+    Op.Condition last = (Op.Condition) program.op(conditions);
+    ChainSearch before = search(last.before(), isNeeded);
+    if (before == null || before.isHopeless()) {
+      return before;
+    }
+    Cancellation.check();
+    Rows among = operand(last.among());
+    longsUnderSearch += among.size < Scratch.LARGE ? 0 : among.size;
+    if (longsUnderSearch > Scratch.MOST_INSTANTS) {
+      searches.clear();
+      return null;
+    }
+    search = before.and(last, among);
+    searches.put(conditions, search);
+    needed = isNeeded && (needed == null || search.ends.size <= needed.size) ? search.ends : needed;
+    return search;
   }
 
   private Rows union(List<Integer> parts) {

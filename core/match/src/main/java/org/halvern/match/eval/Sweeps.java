@@ -67,7 +67,11 @@ public final class Sweeps {
 
   /** How many keys are below the one sought. The nearer that is after {@code near}, the quicker. */
   private static int search(long[] keys, int size, int near, long sought) {
-    int low = near > 0 && keys[near - 1] >= sought ? 0 : near;
+    return gallop(keys, size, near > 0 && keys[near - 1] >= sought ? 0 : near, sought);
+  }
+
+  private static int gallop(long[] keys, int size, int from, long sought) {
+    int low = from;
     int step = 1;
     for (; low + step <= size && keys[low + step - 1] < sought; step <<= 1) {
       low += step;
@@ -77,6 +81,33 @@ public final class Sweeps {
       low += (left - half) & (int) ((keys[low + half] - sought) >> 63);
     }
     return low;
+  }
+
+  /** The first place from {@code from} on whose key is not below the one sought. Most are near. */
+  static int advance(long[] keys, int size, int from, long sought) {
+    int at = from;
+    for (int tries = 0; tries < 3 && at + 8 <= size; tries++, at += 8) {
+      if (keys[at + 7] >= sought) {
+        at += 4 & (int) ((keys[at + 3] - sought) >> 63);
+        at += 2 & (int) ((keys[at + 1] - sought) >> 63);
+        return at + (int) ((keys[at] - sought) >>> 63);
+      }
+    }
+    return gallop(keys, size, at, sought);
+  }
+
+  /** The plain rows of a few lanes, which increase. */
+  public static Rows ofLanes(Rows rows, int[] lanes, Scratch scratch) {
+    long[] kept = scratch.longs(rows.size);
+    int count = 0;
+    int to = 0;
+    for (int lane : lanes) {
+      int from = gallop(rows.starts, rows.size, to, Keys.of(lane, -Keys.NEVER));
+      to = gallop(rows.starts, rows.size, from, Keys.of(lane, Keys.NEVER));
+      System.arraycopy(rows.starts, from, kept, count, to - from);
+      count += to - from;
+    }
+    return new Rows(kept, count);
   }
 
   static boolean isSorted(long[] values, int size) {

@@ -122,6 +122,15 @@ public final class Blur {
     return possible;
   }
 
+  /** An edge that is open, or that only says which comes first, stays where it is. */
+  private static Range changed(Range window, long wider) {
+    long min = window.min();
+    long max = window.max();
+    return new Range(
+        min <= -FOREVER || min == 0 || min == 1 ? min : min - wider,
+        max >= FOREVER || max == 0 || max == -1 ? max : max + wider);
+  }
+
   private int bound(int op, boolean upper) {
     return bound(op, upper, Role.OTHER);
   }
@@ -149,6 +158,17 @@ public final class Blur {
       case Op.Span span ->
           new Op.Span(bound(span.of(), upper), span.start(), bound(span.end(), upper));
       case Op.Instants instants -> new Op.Instants(bound(instants.of(), upper));
+      case Op.Earliest(int conditions, boolean ofEnds, int all) ->
+          new Op.Earliest(bound(conditions, upper), ofEnds, bound(all, upper));
+      case Op.Condition(int before, Op.Rule rule, int among, Range offsets, int tally) -> {
+        boolean more = upper != rule.forbids();
+        yield new Op.Condition(
+            before == Unit.NONE ? before : bound(before, upper),
+            rule,
+            bound(among, more),
+            changed(offsets, more ? slack : -slack),
+            tally);
+      }
       case Op.Plus(int time, long seconds) -> {
         boolean saysOrder = seconds == 1 ? role == Role.LOW : seconds == -1 && role == Role.HIGH;
         yield new Op.Plus(

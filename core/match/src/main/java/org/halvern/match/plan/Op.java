@@ -57,6 +57,43 @@ public sealed interface Op {
   /** The distinct starts, and nothing else of the rows. */
   record Instants(int of) implements Rows {}
 
+  /**
+   * One more thing that a match of a plain chain must meet. It is no set of rows, and only {@link
+   * Earliest} and the next condition read it.
+   *
+   * @param before the condition before it, or {@link Unit#NONE}
+   * @param among the instants of a step, or those that a guard counts
+   * @param tally how many of those a guard requires, or forbids
+   */
+  record Condition(int before, Rule rule, int among, Range offsets, int tally) implements Op {}
+
+  /** What a {@link Condition} asks. All but the first are about the latest step so far. */
+  enum Rule {
+    /** A further step, at the offsets from the one before. */
+    STEP,
+    /** So many instants at the offsets from the step. */
+    NEAR,
+    NOT_NEAR,
+    /** So many strictly between the step and the one before. */
+    BETWEEN,
+    NOT_BETWEEN,
+    /** The step lies no further from the first than the greater offset. */
+    WITHIN;
+
+    boolean forbids() {
+      return this == NOT_NEAR || this == NOT_BETWEEN;
+    }
+  }
+
+  /**
+   * Some of the rows of {@code all}, among them each patient's first. A search finds that one
+   * without working out the others.
+   *
+   * @param conditions the last of a chain's
+   * @param all where all of that chain's matches start, or where they end
+   */
+  record Earliest(int conditions, boolean ofEnds, int all) implements Rows {}
+
   /** The row's own start or end. */
   record Own(boolean end) implements Time {}
 
@@ -118,6 +155,11 @@ public sealed interface Op {
       case Span span -> List.of(span.of(), span.start(), span.end());
       case Join join -> List.of(join.of());
       case Instants instants -> List.of(instants.of());
+      case Condition condition ->
+          condition.before() == Unit.NONE
+              ? List.of(condition.among())
+              : List.of(condition.among(), condition.before());
+      case Earliest earliest -> List.of(earliest.all(), earliest.conditions());
       case Plus plus -> List.of(plus.time());
       case Extreme extreme -> extreme.of();
       case Find find -> List.of(find.among(), find.from());

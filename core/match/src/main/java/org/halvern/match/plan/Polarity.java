@@ -63,7 +63,8 @@ final class Polarity {
         undoing.set(selector, undoing.get(selector) || (direction & LESS_HELPS) != 0);
         yield 0;
       }
-      case Op.Fixed _, Op.OwnDate _ -> 0;
+      case Op.Fixed _, Op.OwnDate _, Op.Condition _ -> 0;
+      case Op.Earliest earliest -> rows(earliest.all(), direction, 0);
       case Op.AfterEnd _ -> direction;
       case Op.Own own -> own.end() ? direction : 0;
       case Op.Union _, Op.Plus _, Op.Extreme _, Op.Some _ ->
@@ -153,10 +154,11 @@ final class Polarity {
           Op.United _,
           Op.Clip _,
           Op.Instants _,
+          Op.Earliest _,
           Op.Count _,
           Op.NarrowCount _ ->
           required.or(ofOperand.apply(op.operands().getFirst()));
-      case Op.Time _, Op.InOrder _, Op.Not _ -> {}
+      case Op.Time _, Op.InOrder _, Op.Not _, Op.Condition _ -> {}
     }
     return required;
   }

@@ -40,6 +40,11 @@ public record Program(List<Selector> selectors, List<Leaf> leaves, List<Use> use
         .toList();
   }
 
+  /** The same operator, unless it may leave out all but each patient's first row. */
+  public int whole(int rows) {
+    return op(rows) instanceof Op.Earliest earliest ? earliest.all() : rows;
+  }
+
   public Leaf leafOf(Op.Select select) {
     return leaves.get(select.leaf());
   }

@@ -90,6 +90,11 @@ final class ProgramBuilder {
     return add(new Op.Own(edge == Anchor.END));
   }
 
+  /** The patient's first start among the rows. */
+  int first(int rows) {
+    return add(new Op.Find(rows, fixed(-FOREVER), 1));
+  }
+
   int fixed(long time) {
     return add(new Op.Fixed(time));
   }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Shortcuts {
   private static final int CELL_SHIFT_WITHIN_A_WEEK = 16;
 
+  /** Tracing sweeps every prefix. A longer chain's witness is all of its earliest match instead. */
+  private static final int MOST_TRACED_STEPS = 3;
+
   private final ProgramBuilder ops;
   private final TimeScale scale;
   private final Lowering home;
@@ -154,28 +157,35 @@ final class Shortcuts {
     List<Integer> latest = new ArrayList<>();
     List<Integer> rivals = new ArrayList<>();
     int at = ops.start();
+    int start =
+        chain.size() > MOST_TRACED_STEPS && chain.isSimple()
+            ? ops.first(new EarliestMatch(ops, merged, chain).starts())
+            : at;
     for (int number = chain.size() - 1; number >= 0; number--) {
       Chain.Step step = chain.step(number);
       if (!(step.operand() instanceof Pattern.Each)) {
         return null;
       }
       int before = at;
-      if (number > 0) {
+      if (number > 0 && chain.size() > MOST_TRACED_STEPS) {
+        before = start;
+      } else if (number > 0) {
         int prefix = merged.ends(Chain.sequenceOf(chain.steps().subList(0, number)));
         int high = merged.window(at, step.gap(), Lowering.betweens(step.guards()), true).high();
         before = ops.add(new Op.Find(prefix, high, -1));
       }
+      int until = chain.size() > MOST_TRACED_STEPS ? ops.start() : at;
       for (Guard guard : step.guards()) {
         if (guard instanceof Guard.Around around && Chain.forbids(guard)) {
           if (around.offsets().max() - around.offsets().min() >= FOREVER / 2) {
             return null;
           }
           earliest.add(ops.plus(at, around.offsets().min()));
-          latest.add(ops.plus(at, around.offsets().max()));
+          latest.add(ops.plus(until, around.offsets().max()));
           rivals.add(ops.home(home.leaf(around.term(), Timelines.Extent.ALL)));
         } else if (guard instanceof Guard.Between between && Chain.forbids(guard)) {
           earliest.add(before);
-          latest.add(at);
+          latest.add(until);
           rivals.add(ops.home(home.leaf(between.term(), Timelines.Extent.ALL)));
         } else if (!(guard instanceof Guard.Around || guard instanceof Guard.Between)) {
           return null;

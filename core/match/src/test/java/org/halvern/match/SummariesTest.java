@@ -68,6 +68,68 @@ class SummariesTest {
     }
   }
 
+  private Findings runPage(String query, Strategy strategy) {
+    MemoryNetwork network = new MemoryNetwork(events);
+    network.chooser = (_, _, _) -> strategy;
+    return network.run(
+        MemoryNetwork.plan(ParsedQuery.parse(query), true, Planner.Output.BREAKDOWN), Set.of());
+  }
+
+  @Test
+  void aBreakdownTakesExactTimesOnlyOfAnIndexAtTheEdgeOfACell() {
+    String query = "\"A\" THEN WITHIN 200 DAYS \"B\"";
+    Strategy blurred = new Strategy(true, Unit.NONE, Ask.Kind.COARSE);
+    long lastDayOf2020 = 109 * DAY;
+    add("a", "A", lastDayOf2020, 300 * DAY);
+    add("b", "B", 150 * DAY, 400 * DAY);
+    Findings atTheEdge = runPage(query, blurred);
+    assertThat(Breakdowns.found(atTheEdge)).containsEntry("YEAR 2020", 1L);
+    assertThat(atTheEdge.total(Findings.Round::instants))
+        .as("the first A, with and without its date, and the first B")
+        .isEqualTo(3);
+
+    add("a", "A", 0);
+    Findings inside = runPage(query, blurred);
+    assertThat(Breakdowns.found(inside)).containsEntry("YEAR 2020", 1L);
+    assertThat(inside.rounds()).hasSize(2);
+    assertThat(inside.total(Findings.Round::instants)).isZero();
+  }
+
+  @Test
+  void whoeverDropsOutOfALongChainEarlySendsNoneOfItsLaterSteps() {
+    String query =
+        IntStream.range(0, 20)
+            .mapToObj("\"S%d\""::formatted)
+            .collect(Collectors.joining(" THEN WITHIN 30 DAYS "));
+    Strategy exact = new Strategy(true, Unit.NONE, Ask.Kind.EXACT);
+    for (int step = 0; step < 20; step++) {
+      add(step % 2 == 0 ? "a" : "b", "S" + step, step == 3 ? -DAY : step * DAY);
+    }
+    Findings early = runPage(query, exact);
+    assertThat(early.stageCounts()).startsWith(1L, 1L, 1L, 0L);
+    assertThat(early.total(Findings.Round::instants)).isLessThanOrEqualTo(8);
+
+    add("b", "S3", 3 * DAY);
+    assertThat(runPage(query, exact).stageCounts()).containsOnly(1L);
+  }
+
+  @Test
+  void aSiteStopsAtItsOwnMatchUnlessAnotherUndoesIt() {
+    String query = "\"A\" THEN WITHIN 60 DAYS \"B\" AND NOT \"C\" BEFORE IT";
+    Strategy early = new Strategy(true, Unit.NONE, Ask.Kind.EARLY);
+    for (int year = 0; year < 10; year++) {
+      add("a", "A", 365 * year * DAY);
+      add("a", "B", (365 * year + 20) * DAY);
+    }
+    add("b", "C", -100 * DAY);
+    Findings standing = runPage(query, early);
+    assertThat(Breakdowns.found(standing)).containsEntry("YEAR 2020", 1L);
+    assertThat(standing.total(Findings.Round::cells)).as("C, and one A and B").isEqualTo(3);
+
+    add("b", "C", 10 * DAY);
+    assertThat(Breakdowns.found(runPage(query, early))).containsEntry("YEAR 2021", 1L);
+  }
+
   @Test
   void aMiddleStartMatchesAtAnotherSite() {
     add("a", "A", 0, 500 * DAY, 1000 * DAY);

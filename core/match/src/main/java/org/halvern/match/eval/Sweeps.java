@@ -98,14 +98,18 @@ public final class Sweeps {
 
   /** The plain rows of a few lanes, which increase. */
   public static Rows ofLanes(Rows rows, int[] lanes, Scratch scratch) {
-    long[] kept = scratch.longs(rows.size);
+    int[] edges = new int[2 * lanes.length];
     int count = 0;
-    int to = 0;
-    for (int lane : lanes) {
-      int from = gallop(rows.starts, rows.size, to, Keys.of(lane, -Keys.NEVER));
-      to = gallop(rows.starts, rows.size, from, Keys.of(lane, Keys.NEVER));
-      System.arraycopy(rows.starts, from, kept, count, to - from);
-      count += to - from;
+    for (int at = 0, row = 0; at < lanes.length; at++) {
+      edges[2 * at] = gallop(rows.starts, rows.size, row, Keys.of(lanes[at], -Keys.NEVER));
+      row = gallop(rows.starts, rows.size, edges[2 * at], Keys.of(lanes[at], Keys.NEVER));
+      edges[2 * at + 1] = row;
+      count += row - edges[2 * at];
+    }
+    long[] kept = scratch.longs(count);
+    for (int at = 0, size = 0; at < edges.length; at += 2) {
+      System.arraycopy(rows.starts, edges[at], kept, size, edges[at + 1] - edges[at]);
+      size += edges[at + 1] - edges[at];
     }
     return new Rows(kept, count);
   }

@@ -1,5 +1,7 @@
 package org.halvern.match.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,7 +18,8 @@ import org.halvern.match.wire.Trial;
 
 /**
  * What is asked about a unit's open patients after the first round. A patient takes at most three
- * more: a check or a lead; the summary; and if that leaves a doubt, the finer one.
+ * more: a check or a lead; the summary; and if that leaves a doubt, the finer one. A summary of the
+ * first goals or of early times may take the place of the check.
  *
  * @param checks whether witnesses are checked
  * @param lead the anchor that is asked for first, or {@link Unit#NONE}
@@ -31,6 +34,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   // carry, since what a site sends it also reveals.
   private static final double ASKING = 200;
   private static final double READING = 15;
+  private static final double SEARCHING = 5;
   private static final double FOCUS_RUN = 40;
   private static final double EXACT = 80;
   private static final double BLURRED = 50;
@@ -54,6 +58,12 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
 
   /** The share of those with a place whom their prefix and suffix are guessed not to settle. */
   private static final double UNSTITCHED = 0.5;
+
+  /** The share of a summary that is guessed to be sent if the first goals are decided first. */
+  private static final double IN_TWO_TURNS = 0.6;
+
+  /** The share that is guessed to be read again, if blurred times cannot give an exact index. */
+  private static final double MEMBERS = 0.7;
 
   /** Gives a unit its strategy. */
   public interface Chooser {
@@ -89,7 +99,10 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
     Map<Ask.Kind, Double> summaries = new EnumMap<>(Ask.Kind.class);
     summaries.put(Ask.Kind.EXACT, EXACT * trial.sent());
     if (canBlur(plan, unit)) {
-      summaries.put(Ask.Kind.COARSE, BLURRED * trial.sent() + EXACT * IN_FOCUS * trial.doubtful());
+      boolean asksAgain = plan.unit(unit).earlyCellShift() == 0;
+      double indexes = asksAgain ? MEMBERS * (reading + FOCUS_RUN * trial.patients()) : 0;
+      summaries.put(
+          Ask.Kind.COARSE, BLURRED * trial.sent() + EXACT * IN_FOCUS * trial.doubtful() + indexes);
     }
     if (plan.unit(unit).locality() != null) {
       double rereading = reading * Math.sqrt(trial.interleaved() / (1.0 + trial.sent()));
@@ -100,16 +113,25 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
               + INTERLEAVED * trial.interleaved()
               + rereading);
     }
-    if (plan.unit(unit).horizon() != Unit.NONE) {
+    if (canStopEarly(plan, unit)) {
+      boolean blurs = plan.unit(unit).earlyCellShift() > 0;
+      double whole = requireNonNull(summaries.get(blurs ? Ask.Kind.COARSE : Ask.Kind.EXACT));
+      double spared = 1 - trial.early() / (1.0 + trial.sent());
       summaries.put(
-          Ask.Kind.EARLY, EXACT * trial.early() + UNDONE * (reading + EXACT * trial.sent()));
+          Ask.Kind.EARLY,
+          whole
+              + SEARCHING * trial.read()
+              - spared * (whole - UNDONE * (reading + whole))
+              + (blurs ? round : 0));
     }
     boolean checks = EXACT * trial.sent() > 2 * round;
     List<Priced> ways = new ArrayList<>();
     summaries.forEach(
         (kind, sending) -> {
           double doubts = kind == Ask.Kind.EXACT ? 0 : round;
-          ways.add(new Priced(new Strategy(checks, Unit.NONE, kind), reading + sending + doubts));
+          Strategy unled = new Strategy(checks, Unit.NONE, kind);
+          double asked = unled.summaryAsk(plan.unit(unit)).firstGoalsOnly() ? IN_TWO_TURNS : 1;
+          ways.add(new Priced(unled, asked * (reading + sending) + doubts));
           for (int anchor = 0; anchor < trial.leads().size(); anchor++) {
             Trial.Lead lead = trial.leads().get(anchor);
             Unit.Anchor step = plan.unit(unit).anchors().get(anchor);
@@ -140,7 +162,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
     List<Ask.Kind> kinds = new ArrayList<>(List.of(Ask.Kind.EXACT));
     kinds.addAll(Collections.nCopies(unit.locality() == null ? 0 : 2, Ask.Kind.STRETCHES));
     kinds.addAll(Collections.nCopies(canBlur(plan, number) ? 4 : 0, Ask.Kind.COARSE));
-    kinds.addAll(Collections.nCopies(unit.horizon() == Unit.NONE ? 0 : 2, Ask.Kind.EARLY));
+    kinds.addAll(Collections.nCopies(canStopEarly(plan, number) ? 2 : 0, Ask.Kind.EARLY));
     int lead =
         unit.anchors().isEmpty() || random.nextInt(3) == 0
             ? Unit.NONE
@@ -155,20 +177,34 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   public static boolean canBlur(PreparedPlan plan, int unit) {
     return plan.unit(unit).cellShift() > 0
         && plan.form(unit, new Ask(Ask.Kind.EXACT, Unit.NONE)).channels.size()
-            <= SummaryReader.MOST_BLURRED_CHANNELS;
+            < SummaryReader.MOST_BLURRED_CHANNELS;
+  }
+
+  private static boolean canStopEarly(PreparedPlan plan, int unit) {
+    return plan.unit(unit).horizon() != Unit.NONE
+        && (plan.unit(unit).cellShift() == 0 || canBlur(plan, unit));
+  }
+
+  Ask summaryAsk(Unit unit) {
+    boolean isWhole = summary == Ask.Kind.EXACT || summary == Ask.Kind.COARSE;
+    return isWhole && checks && lead == Unit.NONE && unit.firstGoals() > 0
+        ? new Ask(summary, lead, true)
+        : ask(summary, unit);
+  }
+
+  /** For those of whom a summary of the first goals, or of early times, would not tell enough. */
+  Ask restAsk(Unit unit) {
+    return ask(
+        summary != Ask.Kind.EARLY
+            ? summary
+            : unit.cellShift() > 0 ? Ask.Kind.COARSE : Ask.Kind.EXACT,
+        unit);
   }
 
   /** Local dates are left for another round only where summaries are large enough for checks. */
-  Ask summaryAsk(Unit unit) {
-    boolean isUndated = unit.isRough() && checks && summary == Ask.Kind.EXACT;
-    return new Ask(isUndated ? Ask.Kind.UNDATED : summary, lead);
-  }
-
-  /** For those whom the summary leaves in doubt. */
-  Ask finerAsk(Unit unit) {
-    return summary == Ask.Kind.STRETCHES
-        ? new Ask(Ask.Kind.INTERLEAVED, lead)
-        : new Ask(Ask.Kind.EXACT, unit.closing() == Unit.NONE ? lead : unit.closing());
+  private Ask ask(Ask.Kind kind, Unit unit) {
+    return new Ask(
+        unit.isRough() && checks && kind == Ask.Kind.EXACT ? Ask.Kind.UNDATED : kind, lead);
   }
 
   @Override
@@ -185,7 +221,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
         + switch (summary) {
           case COARSE -> "blurred times; exact ones in doubt";
           case STRETCHES -> "pieces and stretches; everything where sites interleave";
-          case EARLY -> "exact times up to each site's earliest match; all in doubt";
+          case EARLY -> "times up to each site's earliest match; all in doubt";
           default -> "exact times";
         };
   }

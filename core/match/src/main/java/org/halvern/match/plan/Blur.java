@@ -154,7 +154,7 @@ public final class Blur {
       case Op.Select select -> new Op.Select(select.leaf(), select.use(), upper);
       case Op.Own _, Op.Fixed _ -> op;
       case Op.Keep keep -> new Op.Keep(bound(keep.of(), upper), bound(keep.test(), upper));
-      // The only ends here are those that an ALL WITHIN carries forwards, where later is better.
+      // The only ends here are those that an ALL WITHIN carries, and more rows bring them nearer.
       case Op.Span span ->
           new Op.Span(bound(span.of(), upper), span.start(), bound(span.end(), upper));
       case Op.Instants instants -> new Op.Instants(bound(instants.of(), upper));
@@ -181,12 +181,12 @@ public final class Blur {
       case Op.Find(int among, int from, int n) ->
           new Op.Find(
               bound(among, upper == (n < 0)), bound(from, upper, n < 0 ? Role.HIGH : Role.LOW), n);
-      case Op.FindEnd(int among, int low, int high, boolean greatest) when greatest ->
+      case Op.FindEnd(int among, int low, int high, boolean greatest) ->
           new Op.FindEnd(
               bound(among, upper),
               bound(low, !upper, Role.LOW),
               bound(high, upper, Role.HIGH),
-              true);
+              greatest);
       case Op.InOrder order ->
           new Op.InOrder(
               bound(order.earlier(), !upper, Role.LOW), bound(order.later(), upper, Role.HIGH));
@@ -203,7 +203,6 @@ public final class Blur {
           Op.Clip _,
           Op.AfterEnd _,
           Op.OwnDate _,
-          Op.FindEnd _,
           Op.Cover _,
           Op.Birthday _,
           Op.NarrowCount _,

@@ -5,6 +5,7 @@ import static org.halvern.model.Times.FOREVER;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
@@ -38,25 +39,31 @@ final class Shortcuts {
    * @param mayConfirm whether finding any match of the chain is all that is wanted
    */
   List<Unit.Anchor> anchors(Chain chain, Reductions reductions, boolean mayConfirm) {
+    return IntStream.range(0, anchorSteps.size())
+        .mapToObj(window -> anchorsAt(window, chain, reductions, mayConfirm))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Those of one of the anchor steps. */
+  List<Unit.Anchor> anchorsAt(int window, Chain chain, Reductions reductions, boolean mayConfirm) {
     Lowering merged = new Lowering(ops, scale, reductions);
     List<Unit.Anchor> anchors = new ArrayList<>();
-    for (int window = 0; window < anchorSteps.size(); window++) {
-      int number = anchorSteps.get(window);
-      Chain.Step step = chain.step(number);
-      boolean single = step.operand() instanceof Pattern.Edge;
-      int bare = merged.ends(step.operand());
-      int guarded = merged.ends(step.pattern());
+    int number = anchorSteps.get(window);
+    Chain.Step step = chain.step(number);
+    boolean single = step.operand() instanceof Pattern.Edge;
+    int bare = merged.ends(step.operand());
+    int guarded = merged.ends(step.pattern());
+    anchors.add(
+        new Unit.Anchor(
+            window, bare, Unit.NONE, single, cellShift(chain, List.of(step.with(List.of())))));
+    if (guarded != bare) {
       anchors.add(
-          new Unit.Anchor(
-              window, bare, Unit.NONE, single, cellShift(chain, List.of(step.with(List.of())))));
-      if (guarded != bare) {
-        anchors.add(
-            new Unit.Anchor(window, guarded, Unit.NONE, single, cellShift(chain, List.of(step))));
-      }
-      int sure = mayConfirm ? stitched(chain, number, guarded) : Unit.NONE;
-      if (sure != Unit.NONE) {
-        anchors.add(new Unit.Anchor(window, guarded, sure, single, 0));
-      }
+          new Unit.Anchor(window, guarded, Unit.NONE, single, cellShift(chain, List.of(step))));
+    }
+    int sure = mayConfirm ? stitched(chain, number, guarded) : Unit.NONE;
+    if (sure != Unit.NONE) {
+      anchors.add(new Unit.Anchor(window, guarded, sure, single, 0));
     }
     return List.copyOf(anchors);
   }

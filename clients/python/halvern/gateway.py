@@ -116,7 +116,9 @@ class Gateway:
                     raise
                 if time.monotonic() >= deadline or (incomplete and not incomplete.can_be_finished):
                     raise incomplete or error from None
-            time.sleep(max(0, min(_PAUSE_SECONDS, deadline - time.monotonic())))
+                # The time is a guess, so a shorter wait still gets further tries.
+                pause = min(error.body.get("retryAfterMs", 0) / 1000, (deadline - time.monotonic()) / 2)
+            time.sleep(max(0, min(max(_PAUSE_SECONDS, pause), deadline - time.monotonic())))
             if incomplete:
                 request = request | {"snapshot": incomplete.snapshot}
 

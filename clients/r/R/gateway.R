@@ -46,7 +46,9 @@ ask <- function(gateway, path, request, wait) {
     if (identical(reply$body$retry, "never")) stop(reply)
     if (inherits(reply, "halvern_incomplete")) incomplete <- reply
     if (left() == 0 || isFALSE(incomplete$can_be_finished)) stop(if (is.null(incomplete)) reply else incomplete)
-    Sys.sleep(min(pause_seconds, left()))
+    # The time is a guess, so a shorter wait still gets further tries.
+    pause <- min(sum(reply$body$retryAfterMs) / 1000, left() / 2)
+    Sys.sleep(min(max(pause_seconds, pause), left()))
     if (!is.null(incomplete)) request$snapshot <- incomplete$snapshot
   }
 }

@@ -129,6 +129,34 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** Long work belongs to the node's {@code Scheduler} and its {@code Background}. */
+  @Test
+  void aNodeGetsNoFurtherThreadsOrPools() {
+    String owners = "Background|Scheduler|NodeThreads|LateStarts|LongJobs|KeptThreads";
+    String mostlyWaiting = "Node|RpcServer|Transport|SystemClock|Chore";
+    String ofQueries =
+        "Asker|Merger|SiteQueries|DirectoryFollower|DirectoryBuilder|VocabularyStore";
+    String pacedOrUrgent = "StagedLoads|Maintenance|Store";
+    String ofAStart = "Checkpoint|KeyLocator|OldSpellings";
+    String notYetPaced = "Pipeline|BulkWriter|CodeCensus|LetterCases|VocabularyBuilder|Links";
+    String allowed =
+        String.join("|", owners, mostlyWaiting, ofQueries, pacedOrUrgent, ofAStart, notYetPaced);
+    String starts =
+        ".*\\b(Thread\\.(ofPlatform|<init>)|Executors\\.new(?!Virtual)\\w+|\\w*PoolExecutor\\.<init>|ForkJoinPool\\..*"
+            + "|NodeThreads\\.(pool|start)|parallel(Stream|Sort)?)\\(.*";
+    assertThat(
+            PRODUCT.stream()
+                .filter(
+                    type ->
+                        !Set.of("cli", "client", "bench", "synthetic", "reference", "replication")
+                            .contains(module(type)))
+                .filter(type -> !type.getName().matches(".*\\.(" + allowed + ")(\\$.*)?"))
+                .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+                .filter(call -> call.getTarget().getFullName().matches(starts))
+                .map(call -> call.getDescription()))
+        .isEmpty();
+  }
+
   @Test
   void gatewaysAndTheLedgerNeverHoldAnEvent() {
     noClasses()

@@ -99,6 +99,17 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
   }
 
   @Test
+  void aQueryThatFindsTheNetworkBusyIsQueuedAndThenRuns() {
+    browser.intercept(
+        "/v1/queries",
+        "{\"http\": 503, \"code\": \"overloaded\", \"error\": \"busy\", \"retryAfterMs\": 2000}");
+    browser.run(BLEEDS);
+    browser.sees("#result", "queued", "about 2 s");
+    browser.release();
+    browser.sees(".count", "25");
+  }
+
+  @Test
   void aHungGatewayIsReported() {
     browser.intercept("/v1/queries", "hang");
     browser.run(BLEEDS);

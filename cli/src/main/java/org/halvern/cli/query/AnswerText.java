@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import org.halvern.client.Answer;
+import org.halvern.model.Overload;
 
 /** An answer as a person reads it. Members come last, one on a line. */
 final class AnswerText {
@@ -177,5 +178,12 @@ final class AnswerText {
       out.print(printable(member.asText()) + (date.isTextual() ? "\t" + date.asText() : "") + "\n");
     }
     out.flush();
+  }
+
+  static void printQueued(Overload overload, PrintWriter err) {
+    err.printf(
+        "The network is busy. The query is queued, and should start in about %d s.%n",
+        overload.retryAfter().toSeconds());
+    err.flush();
   }
 }

@@ -69,7 +69,8 @@ public final class CohortCommand extends HalvernCommand {
           client.exportCohort(
               cohortId == null ? request : request.with("cohortId", cohortId),
               download.path(),
-              known -> AnswerText.printWaiting(known, err()));
+              known -> AnswerText.printWaiting(known, err()),
+              busy -> AnswerText.printQueued(busy, err()));
       if (incomplete.isPresent()) {
         AnswerText.printCount(incomplete.get(), err());
         err().println("Nothing was exported.");

@@ -51,7 +51,11 @@ public final class QueryCommand extends HalvernCommand {
     QueryText.Asked asked = queryText.read();
     Answer answer;
     try (HalvernClient client = cluster.client()) {
-      answer = client.query(request(asked), known -> AnswerText.printWaiting(known, err()));
+      answer =
+          client.query(
+              request(asked),
+              known -> AnswerText.printWaiting(known, err()),
+              busy -> AnswerText.printQueued(busy, err()));
     } catch (Refusal refusal) {
       if (json) {
         out().println(new ObjectMapper().writeValueAsString(refusal.body()));

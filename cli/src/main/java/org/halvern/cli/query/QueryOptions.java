@@ -25,7 +25,7 @@ final class QueryOptions {
       names = "--wait",
       paramLabel = "DURATION",
       description =
-          "If sites are missing, waits up to 90s, 10m or 2h for them, and finishes on the same snapshot.")
+          "Waits up to 90s, 10m or 2h: for a turn in a busy network, and for missing sites, to finish on the same snapshot.")
   private @Nullable String wait;
 
   QueryRequest request(QueryText.Asked asked) {

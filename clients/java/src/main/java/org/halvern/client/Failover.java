@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.http.Addressee;
 import org.halvern.node.http.HttpServer;
@@ -89,7 +90,8 @@ final class Failover {
 
   /**
    * Repeats an attempt until it has a final outcome. Gives up once every node has been tried and
-   * {@code retryTime} has passed since the first failure.
+   * {@code retryTime} has passed since the first failure, or the last refusal has said when to come
+   * back.
    */
   <T> T call(Duration retryTime, Attempt<T> attempt) {
     return call(retryTime, () -> true, attempt);
@@ -141,7 +143,8 @@ final class Failover {
       if (tries == 1) {
         firstFailureNanos = now;
       }
-      if (tries >= nodes.size() && now - firstFailureNanos >= retryTime.toNanos()) {
+      boolean isOver = reason instanceof Overload || now - firstFailureNanos >= retryTime.toNanos();
+      if (tries >= nodes.size() && isOver) {
         // Report a node's refusal rather than another node's failure to connect.
         throw reason != null
             ? reason

@@ -6,12 +6,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 
 /**
- * Waits for a query's missing sites. The first request does not wait, so that its snapshot is known
- * whatever becomes of that gateway.
+ * Waits for a query's missing sites, and for its turn in a busy network. The first request does not
+ * wait, so that its snapshot is known whatever becomes of that gateway.
  */
 final class Finishing {
   /** Short enough for a proxy that closes idle connections. */
@@ -24,17 +25,19 @@ final class Finishing {
   /**
    * @param ask gives an answer only if it is incomplete
    * @param waits told of the first such answer, if there will be a wait
+   * @param queues told each time that the query has to wait for its turn
    * @return the last answer, if that is incomplete
    */
   static Optional<Answer.Incomplete> run(
       QueryRequest query,
       Consumer<Answer.Incomplete> waits,
+      Consumer<Overload> queues,
       Function<QueryRequest, Optional<Answer.Incomplete>> ask) {
     if (query.siteWait().isZero()) {
       return ask.apply(query);
     }
     Deadline deadline = Deadline.after(Comparators.min(query.siteWait(), Duration.ofDays(3650)));
-    Optional<Answer.Incomplete> last = first(query.withWait(Duration.ZERO), deadline, ask);
+    Optional<Answer.Incomplete> last = first(query.withWait(Duration.ZERO), deadline, queues, ask);
     last.filter(Answer.Incomplete::canBeFinished).ifPresent(waits);
     while (last.isPresent() && last.get().canBeFinished() && !deadline.passed()) {
       try {
@@ -44,7 +47,7 @@ final class Finishing {
                     .atSnapshot(last.get().snapshotId())
                     .withWait(deadline.leftAtMost(LONGEST_REQUEST)));
       } catch (Refusal refusal) {
-        pauseAfter(refusal, deadline);
+        pauseAfter(refusal, deadline, queues);
       }
     }
     return last;
@@ -53,12 +56,13 @@ final class Finishing {
   private static Optional<Answer.Incomplete> first(
       QueryRequest query,
       Deadline deadline,
+      Consumer<Overload> queues,
       Function<QueryRequest, Optional<Answer.Incomplete>> ask) {
     while (true) {
       try {
         return ask.apply(query);
       } catch (Refusal refusal) {
-        pauseAfter(refusal, deadline);
+        pauseAfter(refusal, deadline, queues);
         if (deadline.passed()) {
           throw refusal;
         }
@@ -67,12 +71,20 @@ final class Finishing {
   }
 
   /** Throws the refusal if waiting cannot help. */
-  private static void pauseAfter(Refusal refusal, Deadline deadline) {
+  private static void pauseAfter(Refusal refusal, Deadline deadline, Consumer<Overload> queues) {
     if (refusal.code().retry() == ErrorCode.Retry.NEVER) {
       throw refusal;
     }
+    Duration pause = PAUSE;
+    if (refusal instanceof Overload overload) {
+      queues.accept(overload);
+      // The time is a guess, so a shorter wait still gets further tries.
+      pause =
+          Comparators.max(
+              PAUSE, Comparators.min(overload.retryAfter(), deadline.left().dividedBy(2)));
+    }
     try {
-      Thread.sleep(deadline.leftAtMost(PAUSE));
+      Thread.sleep(deadline.leftAtMost(pause));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw refusal;

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
@@ -119,11 +120,18 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Likewise. {@code waits} hears what is known before a {@link QueryRequest#withWait wait}. */
   public Answer query(QueryRequest query, Consumer<Answer.Incomplete> waits) {
+    return query(query, waits, _ -> {});
+  }
+
+  /** Likewise. {@code queues} hears whenever the wait is for a turn in a busy network. */
+  public Answer query(
+      QueryRequest query, Consumer<Answer.Incomplete> waits, Consumer<Overload> queues) {
     AtomicReference<HttpReply> last = new AtomicReference<>();
     Optional<Answer.Incomplete> incomplete =
         Finishing.run(
             query,
             waits,
+            queues,
             attempt -> {
               HttpReply reply = calls.ask(gateways, "/v1/queries", attempt);
               last.set(reply);
@@ -148,7 +156,13 @@ public final class HalvernClient implements AutoCloseable {
   /** Likewise. {@code waits} hears what is known before a {@link QueryRequest#withWait wait}. */
   public Optional<Answer.Incomplete> exportCohort(
       QueryRequest query, Path zip, Consumer<Answer.Incomplete> waits) {
-    return Finishing.run(query, waits, attempt -> exportOnce(attempt, zip));
+    return exportCohort(query, zip, waits, _ -> {});
+  }
+
+  /** Likewise. {@code queues} hears whenever the wait is for a turn in a busy network. */
+  public Optional<Answer.Incomplete> exportCohort(
+      QueryRequest query, Path zip, Consumer<Answer.Incomplete> waits, Consumer<Overload> queues) {
+    return Finishing.run(query, waits, queues, attempt -> exportOnce(attempt, zip));
   }
 
   private Optional<Answer.Incomplete> exportOnce(QueryRequest query, Path zip) {

@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 
 /** An HTTP status with its JSON body, which is a missing node if the body was not JSON. */
@@ -74,6 +76,9 @@ public record HttpReply(int status, JsonNode body) {
         body.has("line")
             ? new Refusal.Place(body.path("line").asLong(), body.path("column").asInt())
             : null;
-    return new Refusal(code, body.path("error").asText("HTTP status " + status), place);
+    String message = body.path("error").asText("HTTP status " + status);
+    return code == ErrorCode.OVERLOADED && body.has("retryAfterMs")
+        ? new Overload(message, Duration.ofMillis(body.path("retryAfterMs").asLong()))
+        : new Refusal(code, message, place);
   }
 }

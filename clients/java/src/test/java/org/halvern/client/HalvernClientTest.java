@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.model.Event;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -404,6 +405,29 @@ class HalvernClientTest {
       assertThatThrownBy(() -> client.query(QueryRequest.of("x"))).hasMessage("the second");
     }
     assertThat(asked).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aQueryThatIsToldWhenToComeBackEndsAtOnceOrIsQueued() throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler busyTwice =
+        exchange -> {
+          boolean busy = calls.incrementAndGet() <= 2;
+          reply(
+              exchange,
+              busy ? 503 : 200,
+              busy ? "{\"code\":\"overloaded\",\"retryAfterMs\":1000}" : "{\"count\":1}");
+        };
+    try (var client = client(node(busyTwice))) {
+      var query = QueryRequest.of("x");
+      assertThatThrownBy(() -> client.query(query)).isInstanceOf(Overload.class);
+      List<Duration> told = new ArrayList<>();
+      client
+          .query(
+              query.withWait(Duration.ofMinutes(1)), _ -> {}, busy -> told.add(busy.retryAfter()))
+          .requireComplete();
+      assertThat(told).containsExactly(Duration.ofSeconds(1));
+    }
   }
 
   @Test

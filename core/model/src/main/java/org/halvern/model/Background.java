@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,19 @@ public final class Background {
     if (WORKER.isBound()) {
       WORKER.get().pace.run();
     }
+  }
+
+  /** The same, for work that must give way no longer once something urgent waits for it. */
+  public Background until(BooleanSupplier isAwaited) {
+    return new Background(
+        () -> {
+          Runnable pace = paces.get();
+          return () -> {
+            if (!isAwaited.getAsBoolean()) {
+              pace.run();
+            }
+          };
+        });
   }
 
   /** The task as background work, for a platform thread that the caller has. */

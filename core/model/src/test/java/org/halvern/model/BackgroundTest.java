@@ -40,4 +40,18 @@ class BackgroundTest {
         .isSameAs(failure);
     assertThat(running).hasValue(0);
   }
+
+  @Test
+  void workThatIsAwaitedGivesWayNoMore() {
+    background
+        .until(() -> waysGiven.get() == 3)
+        .paced(
+            () -> {
+              for (int i = 0; i < 10; i++) {
+                Background.giveWay();
+              }
+            })
+        .run();
+    assertThat(waysGiven).hasValue(3);
+  }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.halvern.model.Background;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.PendingSegments;
@@ -238,6 +239,11 @@ public final class EventStore implements AutoCloseable {
     synchronized (head) {
       return bulk.adoptInto(head, stamp, patients, mustBeNew);
     }
+  }
+
+  /** Where long work on this store runs. */
+  public Background background() {
+    return options.merges();
   }
 
   /** All that was applied so far, to compare a load with. The caller closes it. */

@@ -15,12 +15,14 @@ const GRACE_MILLIS = 6000;
 export class Refusal extends Error {
   /**
    * @param {number} status
-   * @param {{error: string, code?: string, retry?: string, line?: number, column?: number}} body
+   * @param {{error: string, code?: string, retry?: string, retryAfterMs?: number, line?: number, column?: number}} body
    */
-  constructor(status, { error, code, retry, line, column }) {
+  constructor(status, { error, code, retry, retryAfterMs, line, column }) {
     super(error.charAt(0).toUpperCase() + error.slice(1));
     this.status = status;
     this.retry = retry;
+    /** Only if the network is too busy for it now. */
+    this.retryAfterMs = retryAfterMs;
     /** The cluster is down, rather than too busy for this request. */
     this.isOutage = status === 0 || code === "unavailable" || code === "no_ledger";
     this.place = line && column ? { line, column } : undefined;
@@ -44,14 +46,16 @@ export function asRefusal(thrown) {
 export async function persist(attempt, signal, onRefusal) {
   for (let pause = 500; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
     signal.throwIfAborted();
+    let millis = pause;
     try {
       return await attempt();
     } catch (thrown) {
       const refusal = asRefusal(thrown);
       if (signal.aborted || ![0, 503].includes(refusal.status)) throw thrown;
       onRefusal?.(refusal);
+      millis = refusal.retryAfterMs ?? pause;
     }
-    await new Promise((resume) => setTimeout(resume, pause));
+    await new Promise((resume) => setTimeout(resume, millis));
   }
 }
 

@@ -1174,6 +1174,7 @@ components:
         error: {type: string, description: For people. Its wording may change.}
         code: {type: string, description: "For programs, such as `too_costly`. Codes may be added."}
         retry: {enum: [here, elsewhere, never]}
+        retryAfterMs: {type: integer, minimum: 1, description: About when an overloaded gateway could start this query.}
         line: {type: integer, minimum: 1, description: Of an error in a query.}
         column: {type: integer, minimum: 1}
     Complete:

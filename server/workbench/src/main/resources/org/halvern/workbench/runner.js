@@ -84,9 +84,11 @@ export class Runner {
         () => ask({ ...question, breakdown, timeoutMs: timeoutMs() }, signal),
         signal,
         (refusal) => {
-          if (!refusal.isOutage) throw refusal;
+          const { isOutage, retryAfterMs } = refusal;
+          if (!isOutage && !retryAfterMs) throw refusal;
           waited = true;
-          this.#show(drawRefusal(refusal, question, run), query, cancelled);
+          const why = retryAfterMs ? drawQueued(retryAfterMs) : drawRefusal(refusal, question, run);
+          this.#show(why, query, cancelled);
         },
       );
       this.unfinished = undefined;
@@ -194,6 +196,12 @@ export class Runner {
     byId("breakdown", HTMLElement).replaceChildren(...charts);
     byId("breakdown-card", HTMLElement).hidden = charts.length === 0;
   }
+}
+
+/** @param {number} millis */
+function drawQueued(millis) {
+  const start = `should start in about ${Math.ceil(millis / 1000)} s`;
+  return element("p", "idle busy", `The network is busy. The query is queued, and ${start}.`);
 }
 
 /** @param {Answer} answer */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import org.halvern.model.Background;
 import org.halvern.model.Details;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.Removal;
@@ -70,7 +71,12 @@ public final class PreparedRemoval implements AutoCloseable {
     if (isEmpty()) {
       return;
     }
-    state.segments().parallelStream().forEach(l -> removedRows.put(l.source(), wholeIn(l, state)));
+    List<Layer> layers = state.segments();
+    Background.current()
+        .forEach(
+            "search-removal",
+            layers.size(),
+            i -> removedRows.put(layers.get(i).source(), wholeIn(layers.get(i), state)));
     var standing = new StandingRows(state);
     for (Segment list : lists) {
       IdJoin.join(

@@ -204,4 +204,18 @@ class AdmissionTest {
     time.pass(SECOND - MS);
     assertThat(newcomer.isRefused()).isTrue();
   }
+
+  @Test
+  void aHeavyQueryThatWouldStartTooLateIsRefusedOnceThePaceIsKnown() {
+    endRounds(100, 8 * SECOND);
+    List<Query> queries = enter(6, "t", HEAVY);
+    Query patient = new Query("t", HEAVY, 60 * SECOND);
+    time.pass(6 * SECOND);
+    queries.getFirst().end();
+    // Two have started in 6 s, so the other four would start in 0, 3, 6 and 9 s, with 3 s left.
+    assertThat(queries).filteredOn(Query::isRefused).containsExactly(queries.getLast());
+    assertThat(((Refusal) queries.getLast().outcome.exceptionNow()).body())
+        .containsEntry("retryAfterMs", 9000L);
+    assertThat(patient.isRefused()).isFalse();
+  }
 }

@@ -90,6 +90,20 @@ class FlowSimulationTest {
   }
 
   @Test
+  void wideQueriesDoNotQueueBehindAGiant() {
+    var giant = new SimulatedNetwork.Query(true, 600 * SECOND, 600 * SECOND, 100_000_000, 4);
+    CompletableFuture<?> outcome = network.submit(network.gateways.getFirst(), "t", giant);
+    var wide = new SimulatedNetwork.Query(true, 12 * SECOND, 12 * SECOND, 50_000_000, 4);
+    for (int i = 1; i < 8; i++) {
+      network.time.pass(SECOND / 3);
+      network.submit(network.gateways.get(i), "t", wide);
+    }
+    Traffic.Results results = traffic.finish("behind a giant");
+    assertThat(outcome).isCompleted();
+    assertThat(results.where(result -> result.query().equals(wide)).millis(1)).isLessThan(1000);
+  }
+
+  @Test
   void giantsThatLookCheapAreFoundOut() {
     var giant = new SimulatedNetwork.Query(true, 40 * SECOND, SECOND, 600_000_000, 4);
     for (int i = 0; i < 200; i++) {

@@ -19,6 +19,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.rpc.RpcException;
@@ -100,6 +101,9 @@ final class HttpErrors {
   private static void send(Context request, Refusal refusal) {
     if (refusal.kind() == Refusal.Kind.UNAUTHENTICATED) {
       request.header("WWW-Authenticate", "Bearer");
+    }
+    if (refusal instanceof Overload overload) {
+      request.header("Retry-After", Long.toString(overload.retryAfter().toSeconds()));
     }
     Json.send(request, refusal.code().httpStatus(), refusal.body());
   }

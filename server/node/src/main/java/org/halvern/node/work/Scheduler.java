@@ -151,7 +151,7 @@ public final class Scheduler implements AutoCloseable {
     }
 
     private long rank() {
-      return priority.rank() + RANK_PER_NANO_SPENT * unexplainedNanos();
+      return priority.rankOnCores() + RANK_PER_NANO_SPENT * unexplainedNanos();
     }
 
     private long unexplainedNanos() {

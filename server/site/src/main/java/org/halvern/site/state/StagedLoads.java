@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
@@ -21,6 +22,7 @@ import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
+import org.halvern.model.Background;
 import org.halvern.model.Event;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.HoldLoad;
@@ -58,12 +60,17 @@ public final class StagedLoads {
   private final FinishedChanges finished;
   private final Map<Long, Staged> staged = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor preparers;
+  private final Background background;
+
+  /** The log may be among those who wait for a load, so meanwhile none gives way to queries. */
+  private final AtomicInteger waiters = new AtomicInteger();
 
   StagedLoads(Path parent, EventStore store, Sources sources, FinishedChanges finished) {
     this.finished = finished;
     this.sources = sources;
     this.parent = parent;
     this.store = store;
+    background = store.background().until(() -> waiters.get() > 0);
     int threads = Runtime.getRuntime().availableProcessors();
     this.preparers =
         new ThreadPoolExecutor(
@@ -104,7 +111,8 @@ public final class StagedLoads {
     return new LateCorrections(change, bulkOf(load), store, sources.wasCorrectedDuring(change));
   }
 
-  private static PreparedBulk bulkOf(Staged load) {
+  private PreparedBulk bulkOf(Staged load) {
+    waiters.incrementAndGet();
     try {
       return load.prepared().join();
     } catch (CompletionException e) {
@@ -112,6 +120,8 @@ public final class StagedLoads {
         Throwables.throwIfUnchecked(e.getCause());
       }
       throw e;
+    } finally {
+      waiters.decrementAndGet();
     }
   }
 
@@ -126,7 +136,7 @@ public final class StagedLoads {
     CompletableFuture<PreparedBulk> prepared =
         CompletableFuture.supplyAsync(
             () -> store.prepare(folder, Sources.removalOf(load.getChange())),
-            NodeThreads.waitingForThreads(preparers));
+            task -> NodeThreads.waitingForThreads(preparers).execute(background.paced(task)));
     staged.put(load.getLoadId(), new Staged(load, folder, prepared));
   }
 
@@ -173,7 +183,7 @@ public final class StagedLoads {
     return staged.values().stream().filter(load -> load.load().getHold().getSeals()).toList();
   }
 
-  private static boolean removes(Staged load, Event row) {
+  private boolean removes(Staged load, Event row) {
     String source = StoredIds.isLegacy(row) ? SourceNames.LEGACY : row.details().source();
     return load.load().getChange().getEmptiedList().contains(source)
         || bulkOf(load).listsForRemoval(row.id());

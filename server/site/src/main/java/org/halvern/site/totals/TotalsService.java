@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.NodeContext;
@@ -27,8 +26,7 @@ public final class TotalsService implements AutoCloseable {
 
   private final String site;
   private final SiteViews views;
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("totals").daemon().factory());
+  private final ExecutorService thread;
   private Totals last = Totals.getDefaultInstance();
   private long lastHeapBytes;
   private TotalsReuse reuse = TotalsReuse.ofNew(last);
@@ -36,6 +34,7 @@ public final class TotalsService implements AutoCloseable {
   public TotalsService(NodeContext node, SiteViews views) {
     this.site = node.self().requireSite();
     this.views = views;
+    thread = node.scheduler().background().pool("totals", 1);
     node.rpcServer().handleBlocking(TotalsCall.METHOD, thread, this::answer);
   }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.halvern.model.Background;
 import org.halvern.model.Times;
 import org.halvern.node.summaries.SiteTrends;
 import org.halvern.node.summaries.Trend;
@@ -88,6 +89,7 @@ final class TrendListing implements CodeVisitor {
 
   @Override
   public void endCode(CodeUsage usage) {
+    Background.giveWay();
     usages.accept(usage);
     String code = usage.code();
     if (trends.wants(patientsOfCode)) {

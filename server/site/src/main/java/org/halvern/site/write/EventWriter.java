@@ -54,7 +54,7 @@ public final class EventWriter {
           Reporter.MAX_IN_FLIGHT - 1,
           1 << 20,
           8 * REQUEST_WEIGHT_BYTES,
-          Duration.ofMillis(90),
+          Duration.ofMillis(Integer.getInteger("halvern.site.gatherMillis", 90)),
           Batcher.UNLIMITED);
 
   /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */

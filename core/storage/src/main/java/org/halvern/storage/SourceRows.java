@@ -21,6 +21,7 @@ public record SourceRows(
     Predicate<Details> variants,
     boolean areRetractions,
     @Nullable Predicate<Event> test) {
+  @SuppressWarnings("UnnecessaryLambda") // It is recognized by its identity.
   private static final Predicate<Details> ANY = _ -> true;
 
   public static SourceRows named(String source) {

@@ -55,7 +55,7 @@ final class TagListsWriter implements AutoCloseable {
         item -> {
           int list = listOfItem.applyAsInt(item);
           if (known[list] > 0) {
-            return known[list] - 1;
+            return known[list] - 1L;
           }
           readTemplate(list);
           int template = templates.intern(pairs);

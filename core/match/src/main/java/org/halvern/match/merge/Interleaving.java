@@ -6,7 +6,7 @@ import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Layers;
-import org.halvern.match.wire.Stretches;
+import org.halvern.match.wire.StretchSteps;
 import org.halvern.match.wire.Weeks;
 
 /** Finds where sites' stretches meet each other, or a witness. A site's own never meet. */
@@ -19,7 +19,7 @@ final class Interleaving {
     void accept(int lane, IntArrayList weeks, long sources);
   }
 
-  private final Records records;
+  private final ReceivedRecords records;
   private final long reach;
   private final Scratch scratch;
   private final Layers layers;
@@ -27,7 +27,7 @@ final class Interleaving {
   private final LongArrayList ofRecord = new LongArrayList();
   private final IntArrayList weeks = new IntArrayList();
 
-  Interleaving(Records records, long reach, Scratch scratch) {
+  Interleaving(ReceivedRecords records, long reach, Scratch scratch) {
     this.records = records;
     this.reach = reach;
     this.scratch = scratch;
@@ -49,14 +49,15 @@ final class Interleaving {
     int lane = 0;
     long latest = -1;
     for (int i = 0; i < sorted.size; i++) {
-      long first = Stretches.firstPlace(sorted.starts[i]);
-      long last = Stretches.lastPlace(sorted.starts[i]);
+      long first = StretchSteps.firstPlace(sorted.starts[i]);
+      long last = StretchSteps.lastPlace(sorted.starts[i]);
       if (first <= latest) {
-        if (Stretches.laneOf(first) != lane) {
+        if (StretchSteps.laneOf(first) != lane) {
           report(firstPlace, lane, cells, meetings);
-          lane = Stretches.laneOf(first);
+          lane = StretchSteps.laneOf(first);
         }
-        Weeks.addRun(cells, 0, Stretches.cellOf(first), Stretches.cellOf(Math.min(last, latest)));
+        Weeks.addRun(
+            cells, 0, StretchSteps.cellOf(first), StretchSteps.cellOf(Math.min(last, latest)));
         last = Math.max(latest, last);
       }
       latest = last;
@@ -96,9 +97,9 @@ final class Interleaving {
 
   private static boolean touches(LongArrayList stretches, IntArrayList cells) {
     for (int at = 0, run = 0; at < stretches.size() && run < cells.size(); ) {
-      if (Stretches.cellOf(Stretches.lastPlace(stretches.buffer[at])) < cells.buffer[run]) {
+      if (StretchSteps.cellOf(StretchSteps.lastPlace(stretches.buffer[at])) < cells.buffer[run]) {
         at++;
-      } else if (Stretches.cellOf(Stretches.firstPlace(stretches.buffer[at]))
+      } else if (StretchSteps.cellOf(StretchSteps.firstPlace(stretches.buffer[at]))
           > cells.buffer[run + 1]) {
         run += 2;
       } else {
@@ -109,7 +110,7 @@ final class Interleaving {
   }
 
   private LongArrayList read(int number, int lane, LongArrayList stretches) {
-    Stretches.read(
+    StretchSteps.read(
         records.codes[records.source(number)],
         records.open(number, record),
         lane,

@@ -25,7 +25,7 @@ final class Pieces {
     kept = new Notes(candidates);
   }
 
-  void keep(int candidate, Records records, int place, long sources) {
+  void keep(int candidate, ReceivedRecords records, int place, long sources) {
     met = met.length == 0 ? new long[candidates] : met;
     met[candidate] = sources;
     if (!codes.contains(records.codes)) {

@@ -1,16 +1,16 @@
 package org.halvern.match.site;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import org.halvern.match.wire.Answer;
+import org.halvern.match.wire.AnswerColumns;
 import org.halvern.match.wire.ByteSink;
+import org.halvern.match.wire.RecordSteps;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.StepWriter;
-import org.halvern.match.wire.Steps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of an {@link Answer}. Tasks write its records in the order of storage, each patient's
- * at their <em>place</em>, and they are sent range by range.
+ * One column of an {@link AnswerColumns}. Tasks write its records in the order of storage, each
+ * patient's at their <em>place</em>, and they are sent range by range.
  */
 final class RecordColumn {
   /** A power of 2. */
@@ -31,7 +31,7 @@ final class RecordColumn {
   }
 
   /** The first batch chooses the code, and so must have ended before any other starts. */
-  StepWriter writerFor(Steps batch) {
+  StepWriter writerFor(RecordSteps batch) {
     if (writer == null) {
       writer = StepWriter.fitting(batch, ends.length);
     }
@@ -89,7 +89,7 @@ final class RecordColumn {
       }
       Sets.write(answered, 0, count, asked, head.clear());
       if (count > 0) {
-        Answer.writeSizes(sizes, count, head);
+        AnswerColumns.writeSizes(sizes, count, head);
       }
       out.writeUnsigned(head.size() + bytes).write(head.slice());
       if (count > 0) {

@@ -6,8 +6,8 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 
 /**
- * A prefix code for {@link Steps}, which a site fits to its own records and sends with them. A
- * <em>symbol</em> is a step's tag and the width of its distance, whose lower bits follow as they
+ * A prefix code for {@link RecordSteps}, which a site fits to its own records and sends with them.
+ * A <em>symbol</em> is a step's tag and the width of its distance, whose lower bits follow as they
  * are. Each tag that came before is a <em>context</em> with words of its own, since a site's visits
  * repeat one order. A rare symbol is an <em>escape</em>, and then spelt out.
  *
@@ -68,11 +68,11 @@ final class StepCode {
   }
 
   static int symbol(long step) {
-    return (Steps.tag(step) << WIDTH_BITS) | Steps.width(step);
+    return (RecordSteps.tag(step) << WIDTH_BITS) | RecordSteps.width(step);
   }
 
   /** The code that suits some lanes' steps. */
-  static Slice fit(Steps steps, int fromLane, int toLane) {
+  static Slice fit(RecordSteps steps, int fromLane, int toLane) {
     int tags = steps.tags();
     if (tags > MOST_TAGS) {
       return Slice.EMPTY;
@@ -81,7 +81,7 @@ final class StepCode {
     for (int lane = fromLane; lane < toLane; lane++) {
       for (int at = steps.start(lane), context = 0; at < steps.ends()[lane]; at++) {
         counts[context][symbol(steps.all()[at])]++;
-        context = contextAfter(Steps.tag(steps.all()[at]));
+        context = contextAfter(RecordSteps.tag(steps.all()[at]));
       }
     }
     ByteSink code = new ByteSink();

@@ -80,7 +80,7 @@ public final class StepReader {
     return zeros * CHOICES + (((int) bits >>> 1 >>> zeros) & (CHOICES - 1));
   }
 
-  /** Adds the {@link Steps} that end a record to a list, and leaves room for one more. */
+  /** Adds the {@link RecordSteps} that end a record to a list, and leaves room for one more. */
   void read(ByteSource record, LongArrayList steps, Scratch scratch) {
     byte[] bytes = record.array();
     long end = (long) Byte.SIZE * (record.position() + record.remaining());
@@ -96,7 +96,9 @@ public final class StepReader {
         return;
       }
       context =
-          steps.size() == first ? 0 : StepCode.contextAfter(Steps.tag(steps.get(steps.size() - 1)));
+          steps.size() == first
+              ? 0
+              : StepCode.contextAfter(RecordSteps.tag(steps.get(steps.size() - 1)));
       int entry = entries[context * CONTEXT_ENTRIES + placeOf(bits)];
       if ((entry & IS_ESCAPE) == 0) {
         checkArgument(bit + (entry & WIDTH_MASK) <= end, "a record ends early");
@@ -113,7 +115,7 @@ public final class StepReader {
       bits = ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);
       bit += Long.bitCount(lower);
       checkArgument(bit <= end && symbol >>> WIDTH_BITS < tags, "a record is damaged");
-      steps.add(Steps.of(top | (bits & lower), symbol >>> WIDTH_BITS));
+      steps.add(RecordSteps.of(top | (bits & lower), symbol >>> WIDTH_BITS));
       context = StepCode.contextAfter(symbol >>> WIDTH_BITS);
     }
   }
@@ -142,7 +144,7 @@ public final class StepReader {
       long distance =
           ((bits & ~(-1L << entry)) | ((long) (entry >>> 31) << entry))
               >>> (entry >>> LENGTH_SHIFT);
-      read[count++] = Steps.of(distance, (entry >>> TAG_SHIFT) & (StepCode.MOST_TAGS - 1));
+      read[count++] = RecordSteps.of(distance, (entry >>> TAG_SHIFT) & (StepCode.MOST_TAGS - 1));
       bit += entry & WIDTH_MASK;
       entry = table[((entry >>> GROUP_SHIFT) & GROUP_MASK) * CHOICES + placeOf(bits >>> entry)];
       bits = ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);

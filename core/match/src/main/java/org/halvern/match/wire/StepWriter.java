@@ -39,19 +39,19 @@ public final class StepWriter {
   }
 
   /** One for so many patients, of whom a batch is the sample. */
-  public static StepWriter fitting(Steps sample, int patients) {
+  public static StepWriter fitting(RecordSteps sample, int patients) {
     int lanes = sample.ends().length;
     boolean isWorthIt = (long) sample.start(lanes) * patients >= (long) WORTH_A_CODE * lanes;
     return new StepWriter(isWorthIt ? StepCode.fit(sample, 0, lanes) : Slice.EMPTY, sample.tags());
   }
 
-  /** Ends a column of an {@link Answer}. */
+  /** Ends a column of an {@link AnswerColumns}. */
   public void writeCode(ByteSink out) {
     out.writeUnsigned(tags).writeSized(code);
   }
 
   /** A lane with no steps takes no bytes. */
-  public void write(Steps steps, int lane, ByteSink out) {
+  public void write(RecordSteps steps, int lane, ByteSink out) {
     int from = steps.start(lane);
     int to = steps.ends()[lane];
     if (to - from >= WORTH_OWN_CODE * StepCode.contexts(tags)) {
@@ -93,7 +93,7 @@ public final class StepWriter {
           bits >>>= used & ~7;
           used &= 7;
         }
-        long distance = Steps.distance(step);
+        long distance = RecordSteps.distance(step);
         int lowerBits = Long.SIZE - 1 - Long.numberOfLeadingZeros(distance | 1);
         int length = word >>> LONGEST_WORD;
         bits |= ((word & WORD_MASK) | ((distance & ~(1L << lowerBits)) << length)) << used;
@@ -102,7 +102,7 @@ public final class StepWriter {
         at += used >>> 3;
         bits >>>= used & ~7;
         used &= 7;
-        context = StepCode.contextAfter(Steps.tag(step)) << symbolBits;
+        context = StepCode.contextAfter(RecordSteps.tag(step)) << symbolBits;
       }
       out.endAt(next == to && used > 0 ? at + 1 : at);
     }

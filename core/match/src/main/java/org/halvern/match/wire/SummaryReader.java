@@ -93,28 +93,29 @@ public final class SummaryReader {
   private static void toExactEntries(int lane, long[] steps, int first, int end) {
     long entry =
         Entries.of(lane, Times.startOfDay(Weeks.ORIGIN), 0)
-            + ByteSource.unzigzag(Steps.distance(steps[first])) * unit(steps[first]);
-    steps[first] = entry + (Steps.tag(steps[first]) >>> 1);
+            + ByteSource.unzigzag(RecordSteps.distance(steps[first])) * unit(steps[first]);
+    steps[first] = entry + (RecordSteps.tag(steps[first]) >>> 1);
     steps[end] = -1;
     for (int at = Math.min(first + 1, end); steps[at] >= 0; at++) {
-      entry += Steps.distance(steps[at]) * unit(steps[at]);
-      steps[at] = entry + (Steps.tag(steps[at]) >>> 1);
+      entry += RecordSteps.distance(steps[at]) * unit(steps[at]);
+      steps[at] = entry + (RecordSteps.tag(steps[at]) >>> 1);
     }
   }
 
   private void toBlurredEntries(int lane, long[] steps, int first, int end) {
     int shift = form.cellShift;
-    long firstCell = (Weeks.ORIGIN >> shift) + ByteSource.unzigzag(Steps.distance(steps[first]));
+    long firstCell =
+        (Weeks.ORIGIN >> shift) + ByteSource.unzigzag(RecordSteps.distance(steps[first]));
     long cell = Entries.of(lane, firstCell << shift, 0);
-    steps[first] = cell + Steps.tag(steps[first]);
+    steps[first] = cell + RecordSteps.tag(steps[first]);
     steps[end] = -1;
     long inCell = 0;
     for (int at = Math.min(first + 1, end); steps[at] >= 0; at++) {
-      long distance = Steps.distance(steps[at]);
+      long distance = RecordSteps.distance(steps[at]);
       long stays = (distance - 2) >> 63;
       cell += ((distance - 1) & ~stays) << (shift + Entries.CHANNEL_BITS);
       inCell = ((inCell + distance * Entries.SECOND) | BlurredCells.NOT_FIRST) & stays;
-      steps[at] = cell + inCell + Steps.tag(steps[at]);
+      steps[at] = cell + inCell + RecordSteps.tag(steps[at]);
     }
   }
 

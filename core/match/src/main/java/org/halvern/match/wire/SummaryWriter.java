@@ -22,15 +22,15 @@ import org.halvern.model.Times;
  * row    = zigzag(start - last) ends key visit dating  each only if its leaf has it
  * </pre>
  *
- * <p>The plain channels come together as {@link Steps}, in order of time. The first counts from the
- * origin, zigzag. An exact step's tag is twice its channel, plus 1 if its distance is in days. A
- * blurred one's is its channel, and its distance is 0 for the same instant, or else 1 more than the
- * cells that it moves on.
+ * <p>The plain channels come together as {@link RecordSteps}, in order of time. The first counts
+ * from the origin, zigzag. An exact step's tag is twice its channel, plus 1 if its distance is in
+ * days. A blurred one's is its channel, and its distance is 0 for the same instant, or else 1 more
+ * than the cells that it moves on.
  */
 public final class SummaryWriter {
   private static final long DAY = Times.SECONDS_PER_DAY;
 
-  public final Steps steps;
+  public final RecordSteps steps;
 
   private final Form form;
   private final List<Rows> channels;
@@ -53,7 +53,8 @@ public final class SummaryWriter {
     }
     Rows entries = Merges.merged(plain, scratch);
     steps =
-        new Steps(entries.size == 0 ? new long[0] : entries.starts, new int[lanes], form.tags());
+        new RecordSteps(
+            entries.size == 0 ? new long[0] : entries.starts, new int[lanes], form.tags());
     for (int lane = 0, at = 0; lane < lanes; lane++) {
       if (Entries.lane(entries.starts[at]) == lane) {
         at =
@@ -143,7 +144,7 @@ public final class SummaryWriter {
       long inDays = ~(rest | -rest) >> 63;
       long amount = seconds + ((days - seconds) & inDays);
       entries[at] =
-          Steps.of(
+          RecordSteps.of(
               (amount << isFirst) ^ (amount >> 63),
               2 * Entries.channel(entries[at]) - (int) inDays);
       distinct += (int) (isFirst | (-seconds >>> 63));
@@ -158,7 +159,7 @@ public final class SummaryWriter {
     long limit = Entries.endOf(Entries.lane(entries[first]));
     long last = entries[first] >>> Entries.CHANNEL_BITS;
     entries[first] =
-        Steps.of(
+        RecordSteps.of(
             ByteSink.zigzag((Entries.time(entries[first]) >> shift) - (Weeks.ORIGIN >> shift)),
             Entries.channel(entries[first]));
     int at = first + 1;
@@ -166,7 +167,7 @@ public final class SummaryWriter {
     for (; entries[at] < limit; at++) {
       long time = entries[at] >>> Entries.CHANNEL_BITS;
       long cells = (time >> shift) - (last >> shift);
-      entries[at] = Steps.of(cells + ((last - time) >>> 63), Entries.channel(entries[at]));
+      entries[at] = RecordSteps.of(cells + ((last - time) >>> 63), Entries.channel(entries[at]));
       cellCount += -cells >>> 63;
       last = time;
     }

@@ -17,11 +17,11 @@ class StepCodeTest {
   void recordsComeBackInACodeThatWasFittedToOthers() {
     Random random = new Random(1);
     for (int trial = 0; trial < 600; trial++) {
-      int tags = List.of(1, 2, 3, 6, 33, 128, 129, 1 << Steps.TAG_BITS).get(trial % 8);
-      Steps sample = randomSteps(random, tags);
+      int tags = List.of(1, 2, 3, 6, 33, 128, 129, 1 << RecordSteps.TAG_BITS).get(trial % 8);
+      RecordSteps sample = randomSteps(random, tags);
       StepWriter writer = StepWriter.fitting(sample, random.nextInt(4) == 0 ? 1 : 1_000_000);
       StepReader reader = readerOf(writer);
-      for (Steps steps : List.of(sample, randomSteps(random, tags))) {
+      for (RecordSteps steps : List.of(sample, randomSteps(random, tags))) {
         for (int lane = 0; lane < steps.ends().length; lane++) {
           ByteSink out = new ByteSink().writeUnsigned(random.nextInt(100));
           writer.write(steps, lane, out);
@@ -39,7 +39,7 @@ class StepCodeTest {
 
   @Test
   void stepsThatRepeatOneOrderTakeABitEach() {
-    Steps steps = inOneOrder(100, 64, 1);
+    RecordSteps steps = inOneOrder(100, 64, 1);
     ByteSink out = new ByteSink();
     StepWriter.fitting(steps, 100).write(steps, 0, out);
     assertThat(out.size()).isEqualTo(8);
@@ -55,7 +55,8 @@ class StepCodeTest {
   @Test
   void aDamagedCodeOrRecordIsRefused() throws Exception {
     Random random = new Random(2);
-    Steps steps = steps(1, () -> 300, () -> Steps.of(random.nextInt(99), random.nextInt(3)), 3);
+    RecordSteps steps =
+        steps(1, () -> 300, () -> RecordSteps.of(random.nextInt(99), random.nextInt(3)), 3);
     StepWriter writer = StepWriter.fitting(steps, 100);
     ByteSink out = new ByteSink().writeSized(StepCode.fit(steps, 0, 1));
     writer.write(steps, 0, out);
@@ -71,7 +72,7 @@ class StepCodeTest {
   private static StepReader readerOf(StepWriter writer) {
     ByteSink out = new ByteSink();
     writer.writeCode(out);
-    return Answer.read(out.slice(), 0).summaries().code().get();
+    return AnswerColumns.read(out.slice(), 0).summaries().code().get();
   }
 
   private static long[] read(StepReader reader, Slice record) {
@@ -82,22 +83,24 @@ class StepCodeTest {
     return steps.toArray();
   }
 
-  private static Steps inOneOrder(int lanes, int each, long distance) {
+  private static RecordSteps inOneOrder(int lanes, int each, long distance) {
     int[] count = {0};
-    return steps(lanes, () -> each, () -> Steps.of(distance, count[0]++ % 4), 4);
+    return steps(lanes, () -> each, () -> RecordSteps.of(distance, count[0]++ % 4), 4);
   }
 
-  private static Steps randomSteps(Random random, int tags) {
+  private static RecordSteps randomSteps(Random random, int tags) {
     int widest = random.nextInt(42);
     int usedTags = 1 + random.nextInt(tags);
     return steps(
         1 + random.nextInt(20),
         () -> random.nextInt(1 << random.nextInt(13)),
-        () -> Steps.of(random.nextLong(1L << random.nextInt(widest + 1)), random.nextInt(usedTags)),
+        () ->
+            RecordSteps.of(
+                random.nextLong(1L << random.nextInt(widest + 1)), random.nextInt(usedTags)),
         tags);
   }
 
-  private static Steps steps(int lanes, IntSupplier counts, LongSupplier step, int tags) {
+  private static RecordSteps steps(int lanes, IntSupplier counts, LongSupplier step, int tags) {
     LongArrayList all = new LongArrayList();
     int[] ends = new int[lanes];
     for (int lane = 0; lane < lanes; lane++) {
@@ -106,6 +109,6 @@ class StepCodeTest {
       }
       ends[lane] = all.size();
     }
-    return new Steps(all.toArray(), ends, tags);
+    return new RecordSteps(all.toArray(), ends, tags);
   }
 }

@@ -2,7 +2,7 @@ package org.halvern.match.merge;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.IntFunction;
-import org.halvern.match.wire.Answer;
+import org.halvern.match.wire.AnswerColumns;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.StepReader;
@@ -11,7 +11,7 @@ import org.halvern.match.wire.StepReader;
  * One column of the answers to an {@link Inquiry}. Its records are numbered candidate by candidate,
  * and a candidate is named by their <em>place</em> in the inquiry.
  */
-final class Records {
+final class ReceivedRecords {
   /** By source, for those that sent a record. */
   final StepReader[] codes;
 
@@ -29,8 +29,12 @@ final class Records {
   /**
    * @param asked the place of each fragment that was asked about, source by source
    */
-  Records(
-      int places, int[] asked, int[] askedEnds, IntFunction<Answer.Column> columns, int section) {
+  ReceivedRecords(
+      int places,
+      int[] asked,
+      int[] askedEnds,
+      IntFunction<AnswerColumns.Column> columns,
+      int section) {
     int sources = askedEnds.length;
     codes = new StepReader[sources];
     replies = new byte[sources][];
@@ -40,7 +44,7 @@ final class Records {
     int most = 0;
     for (int source = 0, first = 0; source < sources; first = askedEnds[source++]) {
       if (first < askedEnds[source]) {
-        Answer.Column column = columns.apply(source);
+        AnswerColumns.Column column = columns.apply(source);
         ByteSource in = column.sections().open(section);
         if (in.remaining() > 0) {
           readers[source] = in;
@@ -61,7 +65,7 @@ final class Records {
     int[] sizes = new int[most];
     for (int source = 0; source < sources; source++) {
       if (readers[source] != null) {
-        Answer.readSizes(readers[source], sizes, answered[source].size());
+        AnswerColumns.readSizes(readers[source], sizes, answered[source].size());
         deal(source, answered[source], sizes, readers[source].position());
       }
     }

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The set is of those asked about who have a record. The others have nothing to report.
  */
-public record Answer(Column summaries, @Nullable Column stretches) {
+public record AnswerColumns(Column summaries, @Nullable Column stretches) {
   public record Column(Sections sections, Supplier<StepReader> code) {}
 
-  public static Answer read(Slice bytes, int ranges) {
+  public static AnswerColumns read(Slice bytes, int ranges) {
     ByteSource in = bytes.reader();
-    return new Answer(column(in, ranges), in.remaining() == 0 ? null : column(in, ranges));
+    return new AnswerColumns(column(in, ranges), in.remaining() == 0 ? null : column(in, ranges));
   }
 
   private static Column column(ByteSource in, int ranges) {

@@ -7,8 +7,8 @@ package org.halvern.match.wire;
  * @param ends for each lane, where its steps end
  * @param tags how many there can be
  */
-@SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
-public record Steps(long[] all, int[] ends, int tags) {
+@SuppressWarnings("ArrayRecordComponent") // RecordSteps are never compared.
+public record RecordSteps(long[] all, int[] ends, int tags) {
   static final int TAG_BITS = Entries.CHANNEL_BITS + 1;
 
   static long of(long distance, int tag) {

@@ -6,13 +6,13 @@ import org.halvern.match.eval.Scratch;
 import org.halvern.model.Keys;
 
 /**
- * The runs of cells in which a site was active, as {@link Steps}. A run is its distance from the
- * one before, tagged with how much longer it is than its reach. A long one has that in a second
+ * The runs of cells in which a site was active, as {@link RecordSteps}. A run is its distance from
+ * the one before, tagged with how much longer it is than its reach. A long one has that in a second
  * step.
  *
  * <p>Once read, a stretch is its lane, its first cell and its length, in one number.
  */
-public final class Stretches {
+public final class StretchSteps {
   static final int TAGS = 4;
   private static final int LONG = TAGS - 1;
 
@@ -20,10 +20,10 @@ public final class Stretches {
   private static final long CELL_MASK = (1L << CELL_BITS) - 1;
   private static final long CELL_BIAS = 1L << (CELL_BITS - 1);
 
-  private Stretches() {}
+  private StretchSteps() {}
 
   /** Those that cover some instants, each with {@code reach} seconds after it. */
-  public static Steps of(Rows active, long reach, int lanes, Scratch scratch) {
+  public static RecordSteps of(Rows active, long reach, int lanes, Scratch scratch) {
     long[] firsts = scratch.longs(active.size);
     long[] lasts = scratch.longs(active.size);
     int runs = join(active, reach, firsts, lasts);
@@ -37,14 +37,14 @@ public final class Stretches {
           ByteSink.zigzag(firsts[run] - (Keys.of(lane, Weeks.ORIGIN) >> Weeks.CELL_SHIFT));
       for (; firsts[run] <= limit; run++) {
         long longer = lasts[run] - firsts[run] - Weeks.cellOf(reach);
-        steps[at] = Steps.of(distance, Math.min((int) longer, LONG));
-        steps[at + 1] = Steps.of(longer - LONG, 0);
+        steps[at] = RecordSteps.of(distance, Math.min((int) longer, LONG));
+        steps[at + 1] = RecordSteps.of(longer - LONG, 0);
         at += 2 + (int) ((longer - LONG) >> 63);
         distance = firsts[run + 1] - lasts[run] - 2;
       }
       ends[lane] = at;
     }
-    return new Steps(steps, ends, TAGS);
+    return new RecordSteps(steps, ends, TAGS);
   }
 
   private static int join(Rows active, long reach, long[] firsts, long[] lasts) {
@@ -60,11 +60,11 @@ public final class Stretches {
     return runs;
   }
 
-  public static int count(Steps steps) {
+  public static int count(RecordSteps steps) {
     int size = steps.start(steps.ends().length);
     int count = size;
     for (int at = 0; at < size; at++) {
-      count -= (Steps.tag(steps.all()[at]) + 1) / TAGS;
+      count -= (RecordSteps.tag(steps.all()[at]) + 1) / TAGS;
     }
     return count;
   }
@@ -84,14 +84,14 @@ public final class Stretches {
         ((long) lane << CELL_BITS)
             + CELL_BIAS
             + Weeks.cellOf(Weeks.ORIGIN)
-            + ByteSource.unzigzag(Steps.distance(numbers[count]));
+            + ByteSource.unzigzag(RecordSteps.distance(numbers[count]));
     for (int at = count; at < list.size(); ) {
-      int tag = Steps.tag(numbers[at]);
+      int tag = RecordSteps.tag(numbers[at]);
       int isLong = (tag + 1) / TAGS;
-      long length = Weeks.cellOf(reach) + tag + (Steps.distance(numbers[at + 1]) & -isLong);
+      long length = Weeks.cellOf(reach) + tag + (RecordSteps.distance(numbers[at + 1]) & -isLong);
       at += 1 + isLong;
       numbers[count++] = (cell << CELL_BITS) + length;
-      cell += length + 2 + Steps.distance(numbers[at]);
+      cell += length + 2 + RecordSteps.distance(numbers[at]);
     }
     list.elementsCount = count;
   }

@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
 import org.halvern.cli.TestCluster;
@@ -153,5 +156,34 @@ class AtlasRulesTest {
     definition.set("ConceptSets", file.required("ConceptSets"));
     definition.putObject("ExpressionLimit").put("Type", "All");
     return Files.writeString(folder.resolve("definition.json"), definition.toString());
+  }
+
+  /** Larger than the library's definitions of pregnancy, and than any set that ATLAS opens. */
+  @Test
+  void aHundredEntriesWithThirteenCriteriaEachAndAHugeSet() throws IOException {
+    String criterion =
+        "{'Criteria': {'Measurement': {'CodesetId': 2}}, 'Occurrence': {'Type': 2, 'Count': 1}, 'StartWindow': {'Start': {'Days': %1$d, 'Coeff': 1}, 'End': {'Days': %1$d, 'Coeff': 1}}}";
+    String entry =
+        "{'ConditionOccurrence': {'CodesetId': 1, 'CorrelatedCriteria': {'Type': 'ANY', 'CriteriaList': [%s]}}}";
+    String item =
+        "{'concept': {'CONCEPT_ID': %d, 'CONCEPT_NAME': '%s', 'CONCEPT_CODE': '', 'DOMAIN_ID': '', 'VOCABULARY_ID': '', 'INVALID_REASON': 'V', 'STANDARD_CONCEPT': 'S'}, 'isExcluded': false}";
+    String json =
+        "{'ConceptSets': [{'id': 1, 'expression': {'items': [%s]}}, {'id': 2, 'expression': {'items': [%s]}}], 'PrimaryCriteria': {'CriteriaList': [%s]}}"
+            .formatted(
+                item.formatted(1, ""),
+                listOf(20_000, _ -> item.formatted(20, "long name ".repeat(12))),
+                listOf(
+                    100,
+                    at ->
+                        entry.formatted(
+                            listOf(13, day -> criterion.formatted(1308 - 13 * at - day)))));
+    Path definition = Files.writeString(folder.resolve("huge.json"), json.replace('\'', '"'));
+    // Only the very last criterion, of 9 days, finds a test.
+    assertThat(rows("--format", "omop", "--timeout-ms", "600000", "--atlas", definition))
+        .containsExactly("1,1,2020-02-01,2020-06-30");
+  }
+
+  private static String listOf(int size, IntFunction<String> item) {
+    return IntStream.range(0, size).mapToObj(item).collect(Collectors.joining(","));
   }
 }

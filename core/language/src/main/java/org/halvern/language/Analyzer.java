@@ -232,7 +232,7 @@ final class Analyzer {
         selectorsSize = selectorsSize.plus(events.size()).asSelector(operand.getStart());
       } else {
         branches.add(branch);
-        othersSize = othersSize.plus(branch.size()).checked(operand.getStart());
+        othersSize = othersSize.or(branch.size()).checked(operand.getStart());
       }
     }
     if (!selectors.isEmpty()) {
@@ -240,8 +240,7 @@ final class Analyzer {
     }
     return branches.size() == 1
         ? branches.getFirst()
-        : union(
-            branches, selectorsSize.plus(othersSize).checked(chain.getStart()), chain.getStart());
+        : union(branches, selectorsSize.or(othersSize).checked(chain.getStart()), chain.getStart());
   }
 
   private static Meaning union(List<Meaning> branches, Size size, Token at) {
@@ -344,9 +343,10 @@ final class Analyzer {
 
   private Events codes(AtomContext atom) {
     Events codes = roles.selector(atom(atom), atom, "follow IN");
-    if (Selectors.has(
-        codes.selector(),
-        part -> part instanceof Selector.Prefix || part instanceof Selector.Filtered)) {
+    if (!codes.selector().equals(new Selector.Prefix(""))
+        && Selectors.has(
+            codes.selector(),
+            part -> part instanceof Selector.Prefix || part instanceof Selector.Filtered)) {
       throw QueryTokens.error(
           atom.getStart(),
           "IN takes whole codes, with OR, EXCEPT and UNDER. Leave out prefixes and filters.");

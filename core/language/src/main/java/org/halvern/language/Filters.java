@@ -43,6 +43,9 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
     if (filter.tag != null) {
       return tagged(of, filter.tag);
     }
+    if (codes instanceof Selector.Prefix) {
+      return new Selector.Measured(of, new Measure.HasTag(key(filter.key), filter.NOT() == null));
+    }
     if (codes != null) {
       return new Selector.TagIn(
           of, rules.key(Literals.text(filter.key)), codes, filter.NOT() != null);

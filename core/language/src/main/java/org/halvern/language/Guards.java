@@ -120,7 +120,7 @@ record Guards(Analyzer analyzer, Filters filters) {
         throw needsBothSteps(built.looksBack());
       }
       guards.add(built.asOne());
-      size = size.plus(built.size().nested()).checked(member.getStart());
+      size = size.beside(built.size().nested()).checked(member.getStart());
     }
     Guard.Count count =
         isNumbered

@@ -15,7 +15,15 @@ public final class Limits {
   /** Different ones that a query uses, itself or through others. */
   public static final int SAVED_DEFINITIONS = 256;
 
+  /** One after another. Attrition plans each start of a chain anew, so this costs its square. */
   public static final int STEPS_AND_GUARDS = 128;
+
+  /** With those that stand side by side, in an OR or a list of guards. */
+  public static final int ALL_STEPS_AND_GUARDS = 4096;
+
+  /** ORs between anything but selectors. Each branch may have rounds and summaries of its own. */
+  public static final int BRANCHES = 256;
+
   public static final int CODES_PER_SELECTOR = 100_000;
 
   /** It also holds for the codes that UNDER brings. */

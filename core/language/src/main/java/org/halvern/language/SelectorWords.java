@@ -117,6 +117,8 @@ final class SelectorWords {
           "whose tag %s is %sthe code of an event %s"
               .formatted(
                   quoted(in.key()), in.negated() ? "absent or not " : "", enclosed(in.codes()));
+      case Selector.Measured(Selector _, Measure.HasTag tag) ->
+          (tag.isThere() ? "with a tag " : "with no tag ") + quoted(tag.key());
       case Selector.Measured(Selector _, Measure.TagNumber tag) ->
           "whose tag %s is a number %s"
               .formatted(quoted(tag.key()), compared(tag.comparison(), tag.threshold()));

@@ -5,8 +5,20 @@ import static org.halvern.language.Limits.grouped;
 
 import org.antlr.v4.runtime.Token;
 
-/** How large a phrase would be with its names expanded, worked out without expanding them. */
-record Size(int steps, int codes, int filters, int stackedFilters, int nesting, long codeBytes) {
+/**
+ * How large a phrase would be with its names expanded, worked out without expanding them.
+ *
+ * @param steps with the guards, along the longest way through its ORs and lists of guards
+ */
+record Size(
+    int steps,
+    int allSteps,
+    int branches,
+    int codes,
+    int filters,
+    int stackedFilters,
+    int nesting,
+    long codeBytes) {
   static final Size NOTHING = new Size(0, 0, 0, 0, 0);
   static final Size STEP = new Size(1, 0, 0, 0, 0);
 
@@ -14,16 +26,31 @@ record Size(int steps, int codes, int filters, int stackedFilters, int nesting, 
   static final Size PLACE = new Size(0, 0, 1, 0, 0);
 
   Size(int steps, int codes, int filters, int stackedFilters, int nesting) {
-    this(steps, codes, filters, stackedFilters, nesting, 0);
+    this(steps, steps, 0, codes, filters, stackedFilters, nesting, 0);
   }
 
   static Size ofCode(String text) {
-    return new Size(1, 1, 0, 0, 0, text.getBytes(UTF_8).length);
+    return new Size(1, 1, 0, 1, 0, 0, 0, text.getBytes(UTF_8).length);
   }
 
   Size plus(Size other) {
+    return joined(other, steps + other.steps, 0);
+  }
+
+  /** For a list of guards. */
+  Size beside(Size other) {
+    return joined(other, Math.max(steps, other.steps), 0);
+  }
+
+  Size or(Size branch) {
+    return joined(branch, Math.max(steps, branch.steps), steps > 0 && branch.steps > 0 ? 1 : 0);
+  }
+
+  private Size joined(Size other, int longest, int newBranches) {
     return new Size(
-        steps + other.steps,
+        longest,
+        allSteps + other.allSteps,
+        branches + other.branches + newBranches,
         codes + other.codes,
         filters + other.filters,
         Math.max(stackedFilters, other.stackedFilters),
@@ -33,15 +60,18 @@ record Size(int steps, int codes, int filters, int stackedFilters, int nesting, 
 
   /** For what is part of a step or a guard, and no step of its own. */
   Size lessOneStep() {
-    return new Size(steps - 1, codes, filters, stackedFilters, nesting, codeBytes);
+    return new Size(
+        steps - 1, allSteps - 1, branches, codes, filters, stackedFilters, nesting, codeBytes);
   }
 
   Size nested() {
-    return new Size(steps, codes, filters, stackedFilters, nesting + 1, codeBytes);
+    return new Size(
+        steps, allSteps, branches, codes, filters, stackedFilters, nesting + 1, codeBytes);
   }
 
   Size filtered() {
-    return new Size(steps, codes, filters + 1, stackedFilters + 1, nesting, codeBytes);
+    return new Size(
+        steps, allSteps, branches, codes, filters + 1, stackedFilters + 1, nesting, codeBytes);
   }
 
   /** The size of a selector made of these parts: it is one step, however many they are. */
@@ -53,13 +83,23 @@ record Size(int steps, int codes, int filters, int stackedFilters, int nesting, 
           "codes in one selector",
           "Use a prefix such as \"ICD10CM:E11*\", or UNDER.");
     }
-    return new Size(1, codes, filters, stackedFilters, nesting, codeBytes).checked(at);
+    return new Size(1, 1, 0, codes, filters, stackedFilters, nesting, codeBytes).checked(at);
   }
 
   /** Called after each addition, so no count can overflow. */
   Size checked(Token at) {
     if (steps > Limits.STEPS_AND_GUARDS) {
       throw past(at, Limits.STEPS_AND_GUARDS, "steps and guards", "Split it into several queries.");
+    }
+    if (allSteps > Limits.ALL_STEPS_AND_GUARDS) {
+      throw past(
+          at,
+          Limits.ALL_STEPS_AND_GUARDS,
+          "steps and guards in all its ORs and lists",
+          "Split it into several queries.");
+    }
+    if (branches > Limits.BRANCHES) {
+      throw past(at, Limits.BRANCHES, "ORs of patterns", "Put shared guards outside the OR.");
     }
     if (codes > Limits.CODES) {
       throw past(at, Limits.CODES, "codes", "Use prefixes such as \"ICD10CM:E11*\".");

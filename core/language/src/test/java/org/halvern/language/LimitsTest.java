@@ -57,7 +57,14 @@ class LimitsTest {
         .isEqualTo(
             "2:1 The query has more than 128 steps and guards once names are expanded, which is the limit. Split it into several queries.");
     assertThat(refusal(A + (" AND " + A).repeat(50_000))).contains("128 steps");
-    assertThat(refusal(list(50_000, _ -> "FIRST " + A))).contains("128 steps");
+    assertThat(refusal(list(50_000, _ -> "FIRST " + A))).contains("256 ORs");
+  }
+
+  @Test
+  void guardsSideBySideMayBeFarMoreThanInAChain() {
+    String entry = "(%s AND ANY OF (AGE > 1%s))".formatted(A, ", AGE > 2".repeat(30));
+    assertThat(ParsedQuery.parse(list(128, _ -> entry)).stages()).hasSize(1);
+    assertThat(refusal(list(129, _ -> entry))).contains("4,096 steps and guards in all");
   }
 
   @Test

@@ -78,7 +78,7 @@ public final class AsWritten {
 
   /** The tags for a row's cells, besides those of its concepts. */
   private static final Set<String> OTHER_CELLS =
-      Set.of("source", "range_low", "range_high", DAYS_SUPPLY, "era_count");
+      Set.of("source", "range_low", "range_high", DAYS_SUPPLY, "era_count", "gap_days", "standard");
 
   private AsWritten() {}
 

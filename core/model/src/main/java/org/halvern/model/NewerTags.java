@@ -1,6 +1,7 @@
 package org.halvern.model;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,11 +21,17 @@ public final class NewerTags {
   public static final String EMPTY_TYPE = "empty_type";
 
   public static final String EMPTY_END = "empty_end";
+
+  /** The same for a person's cells. Release 0.3 did not tell those from 0. */
+  private static final Set<String> EMPTY_OF_PERSON =
+      Set.of(emptyOf("gender"), emptyOf("race"), emptyOf("ethnicity"));
+
   public static final String YES = "yes";
   public static final String NO = "no";
 
   public static final Set<String> KEYS =
-      Stream.concat(
+      Streams.concat(
+              EMPTY_OF_PERSON.stream(),
               Stream.of(STANDARD_ID, SOURCE_ID, HAS_IDS, EMPTY_TYPE, EMPTY_END),
               AsWritten.CONCEPT_TAGS.stream().map(AsWritten::idOf))
           .collect(Collectors.toUnmodifiableSet());
@@ -48,13 +55,19 @@ public final class NewerTags {
 
   private NewerTags() {}
 
+  /** The mark of a row in which the required cell for this tag is empty, and not 0. */
+  public static String emptyOf(String conceptTag) {
+    return "empty_" + conceptTag;
+  }
+
   /**
-   * Whether the older tags are those that release 0.2 gave the row that has the newer ones. A FHIR
-   * resource has gained only further values.
+   * Whether the older tags are those that an earlier release gave the row that has the newer ones.
+   * A FHIR resource has gained only further values.
    */
   static boolean areAllThatWasAdded(Map<String, String> older, Map<String, String> newer) {
     return newer.containsKey(HAS_IDS)
         ? older.equals(Maps.filterKeys(newer, key -> !KEYS.contains(key)))
+            || older.equals(Maps.filterKeys(newer, key -> !EMPTY_OF_PERSON.contains(key)))
         : RESOURCE_TYPES.contains(newer.getOrDefault(AsWritten.TABLE, ""))
             && older.equals(Maps.filterKeys(newer, key -> !RepeatedTags.isFurther(key)));
   }

@@ -3,6 +3,7 @@ package org.halvern.formats.atlas;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -14,6 +15,7 @@ import org.halvern.model.Vocabulary;
  * A cohort definition or a concept set as ATLAS exports it, bare or as WebAPI's {@code expression}.
  */
 public record AtlasDefinition(JsonNode json) {
+
   public AtlasDefinition {
     JsonNode inner = json.path("expression");
     if (inner.isTextual()) {
@@ -38,16 +40,29 @@ public record AtlasDefinition(JsonNode json) {
     return print(id -> Optional.of(OmopCodes.unlisted(id)));
   }
 
-  /** Sentences on where its cohort may differ from that of OHDSI's tools. */
+  /**
+   * Sentences on where its cohort may differ from that of OHDSI's tools, or from what was meant.
+   */
   public List<String> notes() {
     boolean countsAroundDeaths =
         json.findValues("Death").stream()
             .flatMap(death -> death.path("CorrelatedCriteria").findValues("CriteriaList").stream())
             .anyMatch(criteria -> !criteria.isEmpty());
-    return countsAroundDeaths
-        ? List.of(
-            "This definition has a criterion nested in Death. If a person has several rows of death, as from two sites, OHDSI's tools add up the counts around all of them. Halvern counts around each alone, so the two cohorts can differ.")
-        : List.of();
+    List<String> notes = new ArrayList<>();
+    if (countsAroundDeaths) {
+      notes.add(
+          "This definition has a criterion nested in Death. If a person has several rows of death, as from two sites, OHDSI's tools add up the counts around all of them. Halvern counts around each alone, so the two cohorts can differ.");
+    }
+    if (hasFarEdge("Start", 1) || hasFarEdge("End", -1)) {
+      notes.add(
+          "A window of this definition starts \"all days after\" or ends \"all days before\". As in OHDSI's tools, that is the far edge of the observation period, or no limit if the period is ignored. It is often a slip, so check the window.");
+    }
+    return notes;
+  }
+
+  private boolean hasFarEdge(String bound, int side) {
+    return json.findValues(bound).stream()
+        .anyMatch(each -> !each.hasNonNull("Days") && each.path("Coeff").asInt() == side);
   }
 
   private String print(LongFunction<Optional<String>> codes) {

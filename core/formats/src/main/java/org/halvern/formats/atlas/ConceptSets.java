@@ -15,15 +15,35 @@ import org.halvern.model.query.Selectors;
 final class ConceptSets {
   private static final int MOST_NAME_CHARACTERS = 40;
 
+  /** A longer set is printed without its concepts' names, which would be most of the text. */
+  private static final int MOST_ITEMS_NAMED = 1000;
+
+  private static final String NOTHING = "\"OMOP:none\"";
+
   private final Map<Long, Fields> unread = new HashMap<>();
-  private final Map<Long, String> names = new HashMap<>();
+  private final Map<Long, Chosen> names = new HashMap<>();
   private final LongFunction<Optional<String>> codes;
   private final BiConsumer<String, String> define;
 
   /**
    * @param lines the item's selectors, each of which may end in a comment
    */
-  private record Item(boolean isExcluded, List<String> lines) {}
+  private record Item(boolean isExcluded, boolean isZero, List<String> lines) {}
+
+  /**
+   * Some concepts. Concept 0 stands apart, since a cell that says 0 gives no code and no tag.
+   *
+   * @param others the rest, as a selector
+   */
+  record Chosen(String others, boolean hasZero) {
+    /** For a cell that may be empty. That is stored as 0 is, and Circe never matches it. */
+    String withoutZero(Fields holder, String field) {
+      if (hasZero) {
+        throw holder.unsupported(field + " with concept 0");
+      }
+      return others;
+    }
+  }
 
   /**
    * @param codes gives a concept's code, if the vocabulary lists it
@@ -39,8 +59,8 @@ final class ConceptSets {
     }
   }
 
-  /** The name of the set whose id is in this field. */
-  String named(Fields holder, String field) {
+  /** The set whose id is in this field, by its name. */
+  Chosen named(Fields holder, String field) {
     long id = holder.whole(field);
     Fields set = unread.get(id);
     if (set == null) {
@@ -57,16 +77,21 @@ final class ConceptSets {
               words
                   .substring(0, Math.min(words.length(), MOST_NAME_CHARACTERS))
                   .replaceAll("_$", "");
-          define.accept(name, set.part("expression", this::selector));
-          return name;
+          Chosen concepts = set.part("expression", this::selector);
+          define.accept(name, concepts.others());
+          return new Chosen(name, concepts.hasZero());
         });
   }
 
   /** What is included, less what is excluded. */
-  String selector(Fields expression) {
-    List<Item> items = expression.list("items", this::item);
-    String included = list(items, false).orElse("\"OMOP:none\"");
-    return included + list(items, true).map(excluded -> " EXCEPT " + excluded).orElse("");
+  Chosen selector(Fields expression) {
+    boolean withNames = expression.sizeOf("items") <= MOST_ITEMS_NAMED;
+    List<Item> items = expression.list("items", item -> item(item, withNames));
+    String included = list(items, false).orElse(NOTHING);
+    List<Item> zeros = items.stream().filter(Item::isZero).toList();
+    return new Chosen(
+        included + list(items, true).map(excluded -> " EXCEPT " + excluded).orElse(""),
+        !zeros.isEmpty() && zeros.stream().noneMatch(Item::isExcluded));
   }
 
   private static Optional<String> list(List<Item> items, boolean excluded) {
@@ -80,48 +105,56 @@ final class ConceptSets {
         : Optional.of("(\n  " + String.join("\n  OR ", lines) + "\n)");
   }
 
-  private Item item(Fields item) {
+  private Item item(Fields item, boolean withName) {
     Fields concept = item.part("concept", Fields::later);
     long id = concept.whole("CONCEPT_ID");
     boolean isExcluded = item.flag("isExcluded");
     boolean withDescendants = item.flag("includeDescendants");
     boolean withMapped = item.flag("includeMapped");
     Optional<String> listed = codes.apply(id);
-    if (id == 0 && !isExcluded) {
-      throw item.unsupported("concept 0");
+    if (id == 0) {
+      if (withMapped && !isExcluded) {
+        throw item.unsupported("includeMapped with concept 0");
+      }
+      return new Item(isExcluded, true, List.of());
     }
     // Circe takes a set's concepts from the concept table, so one that is not there adds nothing.
     if (listed.isEmpty() && !withDescendants) {
-      return new Item(isExcluded, List.of());
+      return new Item(isExcluded, false, List.of());
     }
     String code = quoted(concept, listed.orElse(OmopCodes.unlisted(id)));
     String selector = (withDescendants ? "UNDER " : "") + code;
     String line =
         (listed.isEmpty() ? "(%s EXCEPT %s)".formatted(selector, code) : selector)
-            + " -- "
-            + QueryPhrases.oneLine(concept.text("CONCEPT_NAME", "concept " + id));
+            + (withName
+                ? " -- " + QueryPhrases.oneLine(concept.text("CONCEPT_NAME", "concept " + id))
+                : "");
     return new Item(
-        isExcluded, withMapped ? List.of(line, "MAPPED TO " + selector) : List.of(line));
+        isExcluded, false, withMapped ? List.of(line, "MAPPED TO " + selector) : List.of(line));
   }
 
   /** The concepts of a field that lists them or, if its name ends in CS, names a set. */
-  String among(Fields holder, String field) {
+  Chosen among(Fields holder, String field) {
     return field.endsWith("CS")
         ? holder.part(field, choice -> named(choice, "CodesetId"))
         : listed(holder.list(field, concept -> concept.later().whole("CONCEPT_ID")), holder);
   }
 
   /** Circe compares these by id, listed or not. A site may also have lacked their codes. */
-  String listed(List<Long> ids, Fields holder) {
+  Chosen listed(List<Long> ids, Fields holder) {
     List<String> all = new ArrayList<>();
     for (long id : ids) {
       if (id == 0) {
-        throw holder.unsupported("a list with concept 0");
+        continue;
       }
       codes.apply(id).ifPresent(code -> all.add(quoted(holder, code)));
       all.add(quoted(holder, OmopCodes.unlisted(id)));
     }
-    return QueryPhrases.enclosed(QueryPhrases.either(all.stream().distinct().toList()));
+    return new Chosen(
+        all.isEmpty()
+            ? NOTHING
+            : QueryPhrases.enclosed(QueryPhrases.either(all.stream().distinct().toList())),
+        ids.contains(0L));
   }
 
   private static String quoted(Fields concept, String code) {

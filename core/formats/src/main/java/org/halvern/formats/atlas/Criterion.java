@@ -122,11 +122,15 @@ final class Criterion {
         fields.names().stream()
             .filter(name -> name.endsWith("SourceConcept"))
             .findFirst()
-            .map(name -> sets.named(fields, name))
+            .map(name -> sets.named(fields, name).withoutZero(fields, name))
             .orElse("");
     var table = new TableRows(tableOf(kind));
     if (fields.has("CodesetId")) {
-      return table.withStandard(sets.named(fields, "CodesetId"), source);
+      ConceptSets.Chosen concepts = sets.named(fields, "CodesetId");
+      if (kind.equals("Death")) {
+        var _ = concepts.withoutZero(fields, "CodesetId");
+      }
+      return table.withStandard(concepts, source);
     }
     return kind.equals("Death") ? table.deaths(source) : table.all(source);
   }
@@ -135,11 +139,12 @@ final class Criterion {
     if (role == Role.COUNTED_BY_CONCEPT || (isFirst && fields.has("PeriodType"))) {
       throw fields.unsupported(isFirst ? "PeriodType beside First" : "a count of distinct types");
     }
-    String typed =
+    String rows =
         fields.has("PeriodType")
-            ? TableRows.having(Tags.TYPE, sets.among(fields, "PeriodType"))
-            : "";
-    String rows = QueryPhrases.OBSERVED + typed;
+            ? TableRows.passingAny(
+                QueryPhrases.OBSERVED,
+                TableRows.having(Tags.TYPE, sets.among(fields, "PeriodType")))
+            : QueryPhrases.OBSERVED;
     // One that ends before it starts holds nothing, but is a row all the same.
     return "(%s OR (%s AND ITS END EVER BEFORE IT))".formatted(QueryPhrases.joined(rows), rows);
   }
@@ -188,16 +193,16 @@ final class Criterion {
     fields.ignore(typeField + "Exclude");
     if (plain.equals(typeField)) {
       boolean isExcluded = name.equals(typeField) && fields.flag(typeField + "Exclude");
-      String types = sets.among(fields, name);
-      // In SQL an empty cell is not outside a list either.
+      ConceptSets.Chosen types = sets.among(fields, name);
+      filter(
+          isExcluded
+              ? List.of(TableRows.outside(Tags.TYPE, types))
+              : TableRows.having(Tags.TYPE, types));
+    } else if (CONCEPT_TAGS.containsKey(plain)) {
       filter(
           List.of(
-              isExcluded
-                  ? TableRows.lacking(Tags.EMPTY_TYPE)
-                      + " WHERE \"%s\" NOT IN %s".formatted(AsWritten.idOf(Tags.TYPE), types)
-                  : TableRows.having(Tags.TYPE, types)));
-    } else if (CONCEPT_TAGS.containsKey(plain)) {
-      filter(List.of(TableRows.having(CONCEPT_TAGS.get(plain), sets.among(fields, name))));
+              TableRows.having(
+                  CONCEPT_TAGS.get(plain), sets.among(fields, name).withoutZero(fields, name))));
     }
     switch (name) {
       case "ValueAsNumber", "DoseValue" ->
@@ -206,6 +211,9 @@ final class Criterion {
       case "RangeHigh" -> filterByTag(Tags.RANGE_HIGH, fields.part(name, RangeSide::ofDecimals));
       case "DaysSupply" -> filterByTag(Tags.DAYS_SUPPLY, fields.part(name, RangeSide::ofWholes));
       case "OccurrenceCount" -> filterByTag(Tags.ERA_COUNT, fields.part(name, RangeSide::ofWholes));
+      case "GapDays" -> filterByTag("gap_days", fields.part(name, RangeSide::ofWholes));
+      // The CDM has dropped its column, and Circe passes over it.
+      case "EffectiveDrugDose" -> fields.ignore(name);
       case "RangeLowRatio" ->
           filterByRatio(Tags.RANGE_LOW, fields.part(name, RangeSide::ofDecimals));
       case "RangeHighRatio" ->
@@ -216,7 +224,7 @@ final class Criterion {
             List.of(
                 " < 1 TIMES \"range_low\"",
                 " > 1 TIMES \"range_high\"",
-                TableRows.having(Tags.RESULT, sets.listed(ABNORMAL_RESULTS, fields))));
+                TableRows.having(Tags.RESULT, sets.listed(ABNORMAL_RESULTS, fields).others())));
       }
       default -> {}
     }

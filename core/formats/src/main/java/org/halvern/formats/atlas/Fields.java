@@ -50,6 +50,10 @@ final class Fields {
         : value.isBoolean() ? value.booleanValue() : !value.isNull() && !value.asText().isEmpty();
   }
 
+  int sizeOf(String name) {
+    return object.path(name).size();
+  }
+
   /** Whether it is there at all, even if empty or false. */
   boolean mentions(String name) {
     return object.hasNonNull(name);

@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 record Groups(ConceptSets sets, boolean mayLackEnd) {
   /** By field, the tag of the person's row that holds it. */
   private static final Map<String, String> OF_PERSON =
-      Map.of("Gender", "gender", "GenderCS", "gender", "Race", "race", "Ethnicity", "ethnicity");
+      Map.of("Gender", "gender", "Race", "race", "Ethnicity", "ethnicity");
+
+  /** More become one list, since the language allows far more guards in lists than in a chain. */
+  private static final int MOST_IN_A_CHAIN = 16;
+
+  private static final String SEX = "\"PERSON:sex:*\"";
+  private static final String PERSON = SEX + " WITH \"table=person\"";
 
   Groups around(boolean indexMayLackEnd) {
     return new Groups(sets, indexMayLackEnd);
@@ -33,7 +39,7 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
     return members.isEmpty()
         ? members
         : switch (type) {
-          case "ALL" -> members;
+          case "ALL" -> members.size() > MOST_IN_A_CHAIN ? List.of(all(members)) : members;
           case "ANY" -> List.of(QueryPhrases.group(type, members));
           case "AT_LEAST", "AT_MOST" ->
               List.of(QueryPhrases.group(type.replace('_', ' ') + " " + count, members));
@@ -54,7 +60,7 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
     List<String> guards = ofPerson(fields);
     if (guards.isEmpty()) {
       // Circe joins the person's row even where it tests nothing of it.
-      guards.add("\"PERSON:sex:*\" WITH \"table=person\" AT ANY TIME");
+      guards.add(PERSON + " AT ANY TIME");
     }
     Stream.of("OccurrenceStartDate", "OccurrenceEndDate")
         .filter(fields::has)
@@ -69,15 +75,17 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
   List<String> ofPerson(Fields fields) {
     List<String> guards = new ArrayList<>();
     for (String name : fields.names()) {
+      String tag = OF_PERSON.get(name.replaceAll("CS$", ""));
       if (name.equals("Age") || name.equals("AgeAtStart")) {
         guards.add(
             RangeSide.asGuard(
                 fields.part(name, RangeSide::ofWholes),
                 limit -> "AGE BY YEAR " + limit.compared()));
-      } else if (OF_PERSON.containsKey(name)) {
-        guards.add(
-            "\"PERSON:sex:*\"%s AT ANY TIME"
-                .formatted(TableRows.having(OF_PERSON.get(name), sets.among(fields, name))));
+      } else if (tag != null) {
+        ConceptSets.Chosen concepts = sets.among(fields, name);
+        // A sex from elsewhere lacks the tag too.
+        String rows = concepts.hasZero() ? PERSON : SEX;
+        guards.add(TableRows.passingAny(rows, TableRows.having(tag, concepts)) + " AT ANY TIME");
       }
     }
     return guards;
@@ -109,6 +117,11 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
       rows =
           "(%s AND NOT %s EVER AFTER ITS END ON OR BEFORE IT)"
               .formatted(rows, QueryPhrases.joined(QueryPhrases.OBSERVED));
+    }
+    List<String> atFarEdges =
+        windows.stream().flatMap(window -> window.atFarEdges.stream()).toList();
+    if (isClipped(fields) && !atFarEdges.isEmpty()) {
+      rows = QueryPhrases.enclosed(QueryPhrases.guarded(rows, atFarEdges));
     }
     String what = rows + " " + places(fields, windows);
     String counted = occurrence.count + " " + (step.isOnce() ? "" : occurrence.tally) + what;
@@ -168,12 +181,11 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
   }
 
   private static List<Window> windows(Fields fields) {
-    boolean isClipped = isClipped(fields);
+
     List<Window> windows = new ArrayList<>();
     for (String name : List.of("StartWindow", "EndWindow")) {
       if (fields.has(name)) {
-        windows.add(
-            fields.part(name, window -> Window.read(window, name.equals("EndWindow"), isClipped)));
+        windows.add(fields.part(name, window -> Window.read(window, name.equals("EndWindow"))));
       }
     }
     return windows;
@@ -193,22 +205,41 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
     return places.isEmpty() ? "AT ANY TIME" : String.join(" ", places);
   }
 
-  /** Its bounds are days, or null if open. */
-  private record Window(boolean ofEnd, boolean fromEnd, @Nullable Long low, @Nullable Long high) {
-    static Window read(Fields fields, boolean isEndWindow, boolean isClipped) {
+  /**
+   * Its bounds are days, or null if open.
+   *
+   * @param atFarEdges guards on the event, for bounds that are open towards the other bound's side
+   */
+  private record Window(
+      boolean ofEnd,
+      boolean fromEnd,
+      @Nullable Long low,
+      @Nullable Long high,
+      List<String> atFarEdges) {
+    static Window read(Fields fields, boolean isEndWindow) {
       boolean ofEnd = fields.mentions("UseEventEnd") ? fields.flag("UseEventEnd") : isEndWindow;
+      Fields start = fields.part("Start", Fields::later);
+      Fields end = fields.part("End", Fields::later);
+      // The event starts in the index's period, so that is the one around the event too.
+      String period = QueryPhrases.joined(QueryPhrases.OBSERVED);
+      String edge = ofEnd ? "ITS END" : "IT";
+      List<String> atFarEdges = new ArrayList<>();
+      if (!start.has("Days") && start.whole("Coeff") != -1) {
+        atFarEdges.add(period + " ENDING ON OR AFTER IT ENDING ON OR BEFORE " + edge);
+      }
+      if (!end.has("Days") && end.whole("Coeff") == -1) {
+        atFarEdges.add(period + " ON OR BEFORE IT ON OR AFTER " + edge);
+      }
       return new Window(
           ofEnd,
           fields.flag("UseIndexEnd"),
-          fields.part("Start", bound -> days(bound, -1, isClipped)).orElse(null),
-          fields.part("End", bound -> days(bound, 1, isClipped)).orElse(null));
+          start.readWhole(Window::days).orElse(null),
+          end.readWhole(Window::days).orElse(null),
+          atFarEdges);
     }
 
-    private static Optional<Long> days(Fields bound, int openSide, boolean isClipped) {
+    private static Optional<Long> days(Fields bound) {
       long sign = bound.whole("Coeff");
-      if (!bound.has("Days") && isClipped && sign != openSide) {
-        throw bound.unsupported("Days left open towards the period's far edge");
-      }
       return bound.has("Days") ? Optional.of(sign * bound.whole("Days")) : Optional.empty();
     }
 

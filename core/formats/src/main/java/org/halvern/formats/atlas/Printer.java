@@ -29,7 +29,7 @@ final class Printer {
 
   String whole(Fields fields) {
     if (fields.mentions("items")) {
-      define("concepts", sets.selector(fields));
+      define("concepts", sets.selector(fields).withoutZero(fields, "items"));
       return text + "concepts\n";
     }
     if (!fields.has("PrimaryCriteria")) {
@@ -183,7 +183,8 @@ final class Printer {
             ? after(era.natural("DaysSupplyOverride") + days, "IT")
             : after(days, "ITS END");
     String padded =
-        new TableRows("drug_exposure").withEither(sets.named(era, "DrugCodesetId"))
+        new TableRows("drug_exposure")
+                .withEither(sets.named(era, "DrugCodesetId").withoutZero(era, "DrugCodesetId"))
             + "\n  LASTING UNTIL "
             + end;
     define(

@@ -37,6 +37,14 @@ public sealed interface Measure {
     }
   }
 
+  /** The event has the tag with any value, or else has not. */
+  record HasTag(String key, boolean isThere) implements OfTags {
+    @Override
+    public boolean holds(Map<String, String> tags) {
+      return isThere == tags.keySet().stream().anyMatch(stored -> RepeatedTags.isOf(stored, key));
+    }
+  }
+
   /** The tag is absent, or has none of the values. */
   record TagNotIn(String key, Set<String> values) implements OfTags {
     @Override

@@ -1,20 +1,26 @@
 package org.halvern.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +38,27 @@ public final class Json {
   /** A tree takes some forty times the bytes of a body like {@code [{},{},...]}. */
   private static final ObjectMapper REQUEST_MAPPER = limitedTo(4096, 32);
 
-  /** An ATLAS definition takes some thirty tokens a concept, and five levels a nested group. */
-  private static final ObjectMapper QUERY_MAPPER = limitedTo(400_000, 128);
+  /**
+   * An ATLAS definition takes some thirty tokens a concept, and five levels a nested group. Only
+   * the tokens that are kept take any heap.
+   */
+  private static final ObjectMapper QUERY_MAPPER = limitedTo(2_000_000, 128);
+
+  /** What ATLAS repeats of each concept for display. It is most of a large definition. */
+  private static final Set<String> UNUSED_FIELDS =
+      Set.of(
+          "CONCEPT_CLASS_ID",
+          "CONCEPT_CODE",
+          "DOMAIN_ID",
+          "INVALID_REASON",
+          "INVALID_REASON_CAPTION",
+          "STANDARD_CONCEPT",
+          "STANDARD_CONCEPT_CAPTION",
+          "VALID_END_DATE",
+          "VALID_START_DATE",
+          "VOCABULARY_ID");
+
+  private static final int LONGEST_TEXT = 8 << 20;
 
   /** Objects of one key each take the most. */
   private static final int HEAP_PER_TOKEN = 96;
@@ -46,7 +71,11 @@ public final class Json {
 
   private static ObjectMapper limitedTo(int tokens, int depth) {
     StreamReadConstraints limits =
-        StreamReadConstraints.builder().maxTokenCount(tokens).maxNestingDepth(depth).build();
+        StreamReadConstraints.builder()
+            .maxStringLength(LONGEST_TEXT)
+            .maxTokenCount(tokens)
+            .maxNestingDepth(depth)
+            .build();
     return new ObjectMapper(FACTORY.rebuild().streamReadConstraints(limits).build())
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   }
@@ -78,6 +107,23 @@ public final class Json {
    *     refuse
    */
   public static JsonNode readQuery(InputStream body, LongConsumer charge) throws IOException {
+    try {
+      JsonNode tree = readUsed(body, charge);
+      // WebAPI wraps a definition as text.
+      if (tree.path("atlas") instanceof ObjectNode wrapper
+          && wrapper.path("expression").isTextual()) {
+        byte[] inner = wrapper.path("expression").asText().getBytes(UTF_8);
+        wrapper.set("expression", readUsed(new ByteArrayInputStream(inner), charge));
+      }
+      return tree;
+    } catch (StreamConstraintsException _) {
+      throw new Refusal(
+          Refusal.Kind.TOO_LARGE,
+          "the JSON is nested too deeply, or holds too many values or too long a one. An ATLAS definition may list about 50,000 concepts; for more, list their ancestors with descendants");
+    }
+  }
+
+  private static JsonNode readUsed(InputStream body, LongConsumer charge) throws IOException {
     return readObject(
         QUERY_MAPPER,
         new JsonParserDelegate(QUERY_MAPPER.createParser(body)) {
@@ -88,7 +134,13 @@ public final class Json {
             if (++tokens % TOKENS_A_CHARGE == 0) {
               charge.accept((long) TOKENS_A_CHARGE * HEAP_PER_TOKEN);
             }
-            return super.nextToken();
+            JsonToken token = delegate.nextToken();
+            while (token == JsonToken.FIELD_NAME && UNUSED_FIELDS.contains(currentName())) {
+              delegate.nextToken();
+              delegate.skipChildren();
+              token = delegate.nextToken();
+            }
+            return token;
           }
         });
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,5 +31,17 @@ class JsonTest {
     Json.readQuery(new ByteArrayInputStream(body), charged::addAndGet);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(charged.get());
+  }
+
+  @Test
+  void unusedFieldsAreNeitherKeptNorCharged() throws IOException {
+    String body =
+        "{\"a\":{\"DOMAIN_ID\":["
+            + "0,".repeat(500_000)
+            + "0],\"CONCEPT_CODE\":1,\"b\":2},\"DOMAIN_ID\":3}";
+    var charged = new AtomicLong();
+    assertThat(Json.readQuery(new ByteArrayInputStream(body.getBytes(UTF_8)), charged::addAndGet))
+        .hasToString("{\"a\":{\"b\":2}}");
+    assertThat(charged).hasValue(0);
   }
 }

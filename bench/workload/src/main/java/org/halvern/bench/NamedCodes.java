@@ -26,6 +26,8 @@ final class NamedCodes implements Predicate<String> {
     for (Selector part : parts) {
       if (part instanceof Selector.Named named) {
         (named instanceof Selector.Prefix ? found : codes).add(named.text());
+      } else if (part instanceof Selector.Codes set) {
+        set.texts().forEach(codes::add);
       }
     }
     prefixes = found.toArray(String[]::new);

@@ -41,7 +41,11 @@ final class Analyzer {
 
   /** What a query has in common with its saved definitions. Each of those is read once. */
   private record Shared(
-      SavedTexts saved, Rules rules, Origins origins, Map<String, Included> included) {}
+      SavedTexts saved,
+      Rules rules,
+      Origins origins,
+      Map<String, Included> included,
+      SetSizes sets) {}
 
   private record Included(Meaning meaning, String headers) {}
 
@@ -52,6 +56,7 @@ final class Analyzer {
     this.source = source;
     this.ambiguity = new Ambiguity(source);
     this.roles = new Roles(source);
+
     this.query = source.parse();
     this.filters =
         new Filters(origins, query.BY() != null, query.AS_WRITTEN() != null, shared.rules());
@@ -75,7 +80,13 @@ final class Analyzer {
   }
 
   static Analysis analyze(String text, SavedTexts saved, int rules) {
-    Shared shared = new Shared(saved, new Rules(rules), new Origins(), new HashMap<>());
+    Shared shared =
+        new Shared(
+            saved,
+            new Rules(rules),
+            new Origins(),
+            new HashMap<>(),
+            new SetSizes(new Rules(rules)));
     Attrition rows = new Attrition();
     Filters filters = new Analyzer(new QueryTokens(text), shared, rows).analyze();
     return new Analysis(
@@ -318,9 +329,12 @@ final class Analyzer {
 
   private Meaning filtered(Meaning meaning, AtomContext atom, FilterContext filter) {
     Events codes = filter.IN() == null ? null : codes(filter.atom());
-    Size size = meaning.size().filtered();
+    Size size = shared.sets().ofUse(meaning, filter.getStart()).filtered();
     size =
-        (codes == null ? size : size.plus(codes.size().lessOneStep())).checked(filter.getStart());
+        (codes == null
+                ? size
+                : size.plus(shared.sets().ofUse(codes, filter.getStart()).lessOneStep()))
+            .checked(filter.getStart());
     UnaryOperator<Selector> change =
         of -> filters.apply(of, filter, codes == null ? null : codes.selector());
     if (meaning instanceof Matches(Pattern pattern, boolean _, Token _, Size _)

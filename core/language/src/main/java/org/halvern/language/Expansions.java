@@ -1,13 +1,15 @@
 package org.halvern.language;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.model.Vocabulary;
-import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
+import org.jspecify.annotations.Nullable;
 
 /** The codes that UNDER and MAPPED TO bring. A qualifier before the code stands before each. */
 final class Expansions {
@@ -41,22 +43,63 @@ final class Expansions {
     return codes.map(each -> qualifier.isEmpty() ? each : qualifier + each).distinct();
   }
 
+  /** The code, and the others of its concept, each as it may be stored. */
+  static Stream<String> spellings(String code, @Nullable Vocabulary vocabulary, Rules rules) {
+    String qualifier = rules.qualifierOf(code);
+    Stream<String> synonyms =
+        vocabulary == null
+            ? Stream.empty()
+            : rules
+                .spellings(code.substring(qualifier.length()))
+                .flatMap(each -> vocabulary.synonyms(each).stream());
+    return Stream.concat(Stream.of(code), synonyms.map(qualifier::concat))
+        .flatMap(rules::spellings);
+  }
+
   /**
    * Counts them before they are built. Refuses an UNDER that passes the limit on codes, or that
    * would quietly miss its own.
    */
-  static int total(Cohort written, Origins origins, Vocabulary vocabulary, Rules rules) {
-    Expansions expansions = new Expansions(origins, vocabulary, rules);
-    expansions.addAll(Selectors.of(written));
+  static int total(Analyzer.Analysis query, Vocabulary vocabulary) {
+    Expansions expansions = new Expansions(query.origins(), vocabulary, query.rules());
+    var sets = new WrittenSets(null, query.rules());
+    Set<Selector> seen = Sets.newIdentityHashSet();
+    List<Selector> roots = Selectors.of(query.cohort());
+    if (query.asWritten()) {
+      expansions.addEachSetOnce(roots, sets, seen);
+    } else {
+      expansions.addAll(roots);
+    }
     return expansions.total;
   }
 
   /** The code by which the hierarchy knows it. */
-  private static String concept(Selector.Under under, Vocabulary vocabulary, Rules rules) {
+  static String concept(Selector.Under under, Vocabulary vocabulary, Rules rules) {
     String code = under.code().substring(rules.qualifierOf(under.code()).length());
     return code.startsWith("OMOP:")
         ? vocabulary.synonyms(code).stream().findFirst().orElse(code)
         : code;
+  }
+
+  private void addEachSetOnce(List<Selector> selectors, WrittenSets sets, Set<Selector> seen) {
+    for (Selector selector : selectors) {
+      if (sets.isSet(selector) && !WrittenSets.isItem(selector) && !seen.add(selector)) {
+        continue;
+      }
+      if (sets.isSet(selector)) {
+        addAll(List.of(selector));
+      } else if (selector instanceof Selector.AnyOf) {
+        addEachSetOnce(Selectors.childrenOf(selector), sets, seen);
+      } else {
+        // An UNDER that stands alone is a set too. In a list it is copied.
+        addEachSetOnce(
+            Selectors.childrenOf(selector).stream()
+                .filter(child -> !WrittenSets.isItem(child) || seen.add(child))
+                .toList(),
+            sets,
+            seen);
+      }
+    }
   }
 
   private void addAll(List<Selector> selectors) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
+import org.halvern.model.CodeSet;
 import org.halvern.model.Vocabulary;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
@@ -40,11 +41,13 @@ final class Flattener {
   private final IdentityHashMap<Selector, Set<String>> qualifiersSeen = new IdentityHashMap<>();
   private final List<Selector> ofTables = new ArrayList<>();
   private final WrittenTags tags;
+  private final WrittenSets sets;
 
   Flattener(@Nullable Vocabulary vocabulary, boolean asWritten, Rules rules) {
     this.rules = rules;
     this.vocabulary = vocabulary;
     this.asWritten = asWritten;
+    this.sets = new WrittenSets(vocabulary, rules);
     this.tags = new WrittenTags(asWritten);
   }
 
@@ -94,10 +97,14 @@ final class Flattener {
 
   private Selector rebuild(Selector written, List<String> qualifiers) {
     return switch (written) {
-      case Selector.Except except when !isSetOfCodes(except) ->
+      case Selector.Codes _ -> written;
+      case Selector.Code _, Selector.Under _, Selector.AnyOf _, Selector.Except _
+          when isSetOfCodes(written) ->
+          packed(written, qualifiers);
+      case Selector.Except except ->
           new Selector.Except(
               flatten(except.accepted(), qualifiers), flatten(except.rejected(), qualifiers));
-      case Selector.Named _, Selector.Under _, Selector.AnyOf _, Selector.Except _ -> {
+      case Selector.Named _, Selector.Under _, Selector.AnyOf _ -> {
         List<Selector> branches = new ArrayList<>();
         splice(written, qualifiers, branches, new HashSet<>());
         yield branches.size() == 1
@@ -105,7 +112,7 @@ final class Flattener {
             : new Selector.AnyOf(List.copyOf(branches));
       }
       case Selector.TagIn(Selector of, String key, Selector set, boolean negated) -> {
-        Set<String> values = Set.copyOf(textsOf(set));
+        Set<String> values = valuesOf(set);
         Optional<String> ofCode = asWritten ? AsWritten.codeTagOf(key) : Optional.empty();
         if (ofCode.isPresent()) {
           yield new Selector.Measured(
@@ -143,7 +150,8 @@ final class Flattener {
               value ->
                   tags.addValue(
                       of, key, value, rules.spellings(value).collect(toUnmodifiableSet())));
-      case Selector.TagIn in -> noteValues(in.codes(), in.key(), of);
+      case Selector.TagIn in when !(asWritten && AsWritten.isOfACell(in.key())) ->
+          noteValues(in.codes(), in.key(), of);
       case Selector.Measured measured -> tags.addNumber(of, measured.measure());
       default -> {}
     }
@@ -153,28 +161,53 @@ final class Flattener {
     switch (set) {
       case Selector.AnyOf any -> any.branches().forEach(each -> noteValues(each, key, of));
       case Selector.Except except -> noteValues(except.accepted(), key, of);
-      case Selector.Code(String text) -> tags.addValue(of, key, text, Set.copyOf(textsOf(set)));
+      case Selector.Code(String text) -> tags.addValue(of, key, text, valuesOf(set));
       // A code with descendants is no slip of the hand.
       case Selector.Under under
-          when Set.copyOf(textsOf(new Selector.Code(under.code()))).containsAll(textsOf(under)) ->
+          when valuesOf(new Selector.Code(under.code())).containsAll(valuesOf(under)) ->
           noteValues(new Selector.Code(under.code()), key, of);
       default -> {}
     }
   }
 
   /** As written, a row is not removed for its other codes, so the difference can be taken here. */
-  private boolean isSetOfCodes(Selector.Except except) {
-    return asWritten
-        && !Selectors.has(
-            except, part -> part instanceof Selector.Prefix || part instanceof Selector.Filtered);
+  private boolean isSetOfCodes(Selector written) {
+    return asWritten && sets.isSet(written);
+  }
+
+  private Set<String> valuesOf(Selector set) {
+    return asWritten ? sets.codesOf(set) : Set.copyOf(textsOf(set));
+  }
+
+  private Selector packed(Selector set, List<String> qualifiers) {
+    note(set, qualifiers);
+    if (vocabulary == null && Selectors.has(set, Selector.Under.class::isInstance)) {
+      return set;
+    }
+    CodeSet texts = sets.codesOf(set);
+    return texts.size() == 1 && qualifiers.size() == 1
+        ? codes.computeIfAbsent(qualifiers.getFirst() + texts.iterator().next(), Selector.Code::new)
+        : new Selector.Codes(texts, qualifiers);
   }
 
   /** Codes are remembered as text: unlike records, strings stay fast when their hashes collide. */
   private void splice(
       Selector written, List<String> qualifiers, List<Selector> branches, Set<String> seen) {
     switch (written) {
-      case Selector.AnyOf any ->
-          any.branches().forEach(each -> splice(each, qualifiers, branches, seen));
+      case Selector.AnyOf any when isSetOfCodes(any) -> branches.add(flatten(any, qualifiers));
+      case Selector.AnyOf any -> {
+        List<Selector> items = new ArrayList<>();
+        for (Selector each : any.branches()) {
+          if (asWritten && WrittenSets.isItem(each)) {
+            items.add(each);
+          } else {
+            splice(each, qualifiers, branches, seen);
+          }
+        }
+        if (!items.isEmpty()) {
+          branches.add(packed(new Selector.AnyOf(items), qualifiers));
+        }
+      }
       case Selector.Prefix(String text) -> {
         note(written, qualifiers);
         for (String qualifier : text.isEmpty() ? UNQUALIFIED : qualifiers) {
@@ -189,30 +222,23 @@ final class Flattener {
         note(written, qualifiers);
         branches.add(written);
       }
-      case Selector.Except except when !isSetOfCodes(except) ->
-          branches.add(flatten(except, qualifiers));
-      case Selector.Code _, Selector.Under _, Selector.Except _ -> {
+      case Selector.Code _, Selector.Under _ -> {
         note(written, qualifiers);
         SharedCodes shared =
             vocabulary == null || vocabulary.laterUsers().isEmpty()
                 ? null
                 : new SharedCodes(vocabulary);
         for (String text : textsOf(written)) {
-          if (shared != null && !standsWhole(text, written, shared)) {
-            continue;
-          }
-          for (String qualifier : qualifiers) {
-            String code = qualifier.isEmpty() ? text : qualifier + text;
-            if (seen.add(code)) {
-              branches.add(codes.computeIfAbsent(code, Selector.Code::new));
-            }
+          if ((shared == null || standsWhole(text, written, shared)) && seen.add(text)) {
+            branches.add(codes.computeIfAbsent(text, Selector.Code::new));
           }
         }
         if (shared != null) {
           branches.addAll(shared.selectors());
         }
       }
-      case Selector.Filtered _ -> branches.add(flatten(written, qualifiers));
+      case Selector.Filtered _, Selector.Except _, Selector.Codes _ ->
+          branches.add(flatten(written, qualifiers));
     }
   }
 
@@ -249,22 +275,12 @@ final class Flattener {
         textsOf(except.rejected()).forEach(left::remove);
         yield left;
       }
-      case Selector.Prefix _, Selector.Filtered _ ->
+      case Selector.Prefix _, Selector.Codes _, Selector.Filtered _ ->
           throw new IllegalArgumentException("no set of codes");
     };
   }
 
-  /** The code, and the others of its concept, each as it may be stored. */
   private Stream<String> spellings(String code) {
-    String qualifier = rules.qualifierOf(code);
-    Vocabulary known = vocabulary;
-    Stream<String> synonyms =
-        known == null
-            ? Stream.empty()
-            : rules
-                .spellings(code.substring(qualifier.length()))
-                .flatMap(each -> known.synonyms(each).stream());
-    return Stream.concat(Stream.of(code), synonyms.map(qualifier::concat))
-        .flatMap(rules::spellings);
+    return Expansions.spellings(code, vocabulary, rules);
   }
 }

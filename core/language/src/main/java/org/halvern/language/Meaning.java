@@ -29,6 +29,7 @@ sealed interface Meaning {
       boolean inAnySpelling = filters.rules().findsBirthsInAnySpelling();
       return switch (part) {
         case Selector.Code code -> code.equals(Guard.Age.BIRTH);
+        case Selector.Codes codes -> codes.has(Guard.Age.BIRTH_CODE);
         case Selector.EndOf _ -> false;
         case Selector.Filtered filtered -> takesBirths(filtered.of());
 

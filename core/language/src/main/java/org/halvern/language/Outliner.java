@@ -107,6 +107,7 @@ record Outliner(Origins origins, TimeWords times) {
                   + QueryTokens.shorten(code);
           case Selector.EndOf(Selector of) -> "end of " + enclosed(of);
           case Selector.AnyOf(List<Selector> branches) -> list(branches);
+          case Selector.Codes _ -> throw new IllegalArgumentException("no query writes this");
           case Selector.Except(Selector accepted, Selector rejected) ->
               enclosed(accepted) + " except " + enclosed(rejected);
           case Selector.Filtered filtered ->

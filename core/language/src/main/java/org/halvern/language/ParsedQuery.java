@@ -143,8 +143,7 @@ public final class ParsedQuery {
 
   /** How many codes {@link #expand} would build. It refuses what that would. */
   public int countExpansion(Vocabulary vocabulary) {
-    return Expansions.total(
-        analysis.cohort(), analysis.origins(), asRead(vocabulary), analysis.rules());
+    return Expansions.total(analysis, asRead(vocabulary));
   }
 
   /** The same query with each UNDER replaced by its codes, and each code joined by its synonyms. */

@@ -72,6 +72,7 @@ final class SelectorWords {
               + (reach == Selector.Under.Reach.MAPPED ? "" : " or one below it in the vocabulary");
       case Selector.EndOf(Selector of) -> "that is the end of a span " + enclosed(of);
       case Selector.AnyOf(List<Selector> branches) -> list(branches);
+      case Selector.Codes _ -> throw new IllegalArgumentException("no query writes this");
       case Selector.Except(Selector accepted, Selector rejected) ->
           enclosed(accepted) + " other than one " + enclosed(rejected);
       case Selector.Filtered filter -> filtered(filter.of()) + " and " + filter(filter);

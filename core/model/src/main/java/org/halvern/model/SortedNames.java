@@ -7,7 +7,7 @@ import java.util.AbstractList;
 import java.util.RandomAccess;
 
 /** Distinct texts in the order of their UTF-8 bytes, with no object per text. Immutable. */
-public final class SortedNames extends AbstractList<String> implements RandomAccess {
+public final class SortedNames extends AbstractList<String> implements RandomAccess, SortedTexts {
   private final NameList names = new NameList();
 
   /** The names with these numbers, which {@link #orderOf} gives. */
@@ -30,6 +30,16 @@ public final class SortedNames extends AbstractList<String> implements RandomAcc
   @Override
   public int size() {
     return names.size();
+  }
+
+  @Override
+  public byte[] utf8(int place) {
+    return names.utf8(place);
+  }
+
+  @Override
+  public int compare(int place, byte[] other) {
+    return names.compare(place, other);
   }
 
   /** As {@link java.util.Arrays#binarySearch(int[], int)}. */

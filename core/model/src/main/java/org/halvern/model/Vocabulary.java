@@ -4,12 +4,28 @@ import com.google.common.collect.ImmutableSetMultimap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** One version of the network's hierarchy of codes, which gives {@code UNDER} its meaning. */
 @FunctionalInterface
 public interface Vocabulary {
   /** The codes below this one at any depth, with or without itself; none if it is unknown. */
   Collection<String> descendants(String code);
+
+  /** The {@link #descendants}, and the {@link #synonyms} of each. */
+  default CodeSet descendantsWithSynonyms(String code) {
+    var codes = new CodeSet.Builder();
+    for (String each : descendants(code)) {
+      codes.add(each);
+      synonyms(each).forEach(codes::add);
+    }
+    return codes.build();
+  }
+
+  /** What was worked out of this vocabulary for an equal question, if it is still kept. */
+  default CodeSet remembered(Record question, Supplier<CodeSet> answer) {
+    return answer.get();
+  }
 
   /** How many descendants that is, or any number over {@code limit}. It builds none of them. */
   default int countDescendants(String code, int limit) {

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.Cancellation;
+import org.halvern.model.CodeSet;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.query.Comparison;
@@ -160,12 +161,17 @@ class TagIndexTest {
 
   /** By id, or for a row without ids by code. */
   private static Selector conceptSet(Set<Integer> concepts, String table) {
+    boolean isPacked = concepts.hashCode() % 3 != 0;
+    Set<String> ids = isPacked ? CodeSet.of(ids(concepts)) : ids(concepts);
     Selector codes =
-        new Selector.AnyOf(
-            concepts.stream().<Selector>map(n -> new Selector.Code("C:" + n)).toList());
+        isPacked
+            ? new Selector.Codes(
+                CodeSet.of(concepts.stream().map(String::valueOf).toList()), List.of("", "C:"))
+            : new Selector.AnyOf(
+                concepts.stream().<Selector>map(n -> new Selector.Code("C:" + n)).toList());
     return new Selector.AnyOf(
         List.of(
-            new Selector.Tagged(ofTable(ANY, table), "standard_id", ids(concepts)),
+            new Selector.Tagged(ofTable(ANY, table), "standard_id", ids),
             new Selector.Measured(
                 ofTable(codes, table), new Measure.TagNotIn("has_ids", Set.of("yes")))));
   }

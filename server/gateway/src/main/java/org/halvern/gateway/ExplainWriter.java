@@ -67,13 +67,20 @@ record ExplainWriter(Plan plan, Findings findings, JsonGenerator json) {
   private String codes(Stream<Integer> selectors) {
     List<String> codes =
         Selectors.partsOf(selectors.map(plan.program().selectors()::get).toList()).stream()
-            .filter(Selector.Named.class::isInstance)
-            .map(Selector.Named.class::cast)
-            .map(named -> named.text() + (named instanceof Selector.Prefix ? "*" : ""))
+            .flatMap(ExplainWriter::textsOf)
             .distinct()
             .sorted()
             .toList();
     return codes.stream().limit(CODES_SHOWN).map(Selectors::quote).collect(joining(", "))
         + (codes.size() > CODES_SHOWN ? " and %d more".formatted(codes.size() - CODES_SHOWN) : "");
+  }
+
+  private static Stream<String> textsOf(Selector part) {
+    return switch (part) {
+      case Selector.Code code -> Stream.of(code.text());
+      case Selector.Prefix prefix -> Stream.of(prefix.text() + "*");
+      case Selector.Codes codes -> codes.set().stream();
+      default -> Stream.empty();
+    };
   }
 }

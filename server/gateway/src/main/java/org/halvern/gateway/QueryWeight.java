@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.halvern.language.Limits;
 import org.halvern.language.ParsedQuery;
+import org.halvern.model.CodeSet;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -42,11 +43,17 @@ final class QueryWeight {
   static long ofLists(ParsedQuery query) {
     return HEAP_PER_PLACE_IN_A_LIST
         * partsOf(query)
-            .mapToLong(part -> part instanceof Selector.AnyOf list ? list.branches().size() : 0)
+            .mapToLong(
+                part ->
+                    part instanceof Selector.AnyOf list
+                        ? list.branches().size()
+                        : packedBytes(part) / HEAP_PER_PLACE_IN_A_LIST)
             .sum();
   }
 
-  /** A plan writes a code once, but a tag's value again in each filter that has it. */
+  /**
+   * A plan writes a code or a packed set once, but a tag's value again in each filter that has it.
+   */
   static long toPlan(ParsedQuery query) {
     return HEAP_PER_PLAN_BYTE * partsOf(query).mapToLong(QueryWeight::unchargedChars).sum();
   }
@@ -55,10 +62,16 @@ final class QueryWeight {
     return Selectors.partsOf(query.query().cohort()).stream();
   }
 
+  private static long packedBytes(Selector part) {
+    return part instanceof Selector.Codes codes ? codes.set().heapBytes() : 0;
+  }
+
   private static long unchargedChars(Selector part) {
     return part instanceof Selector.Named code
         ? Math.max(0, code.text().length() - USUAL_CODE_CHARS)
-        : tagValues(part).stream().mapToLong(String::length).sum();
+        : tagValues(part) instanceof CodeSet
+            ? 0
+            : tagValues(part).stream().mapToLong(String::length).sum();
   }
 
   private static Set<String> tagValues(Selector part) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Event;
 import org.halvern.model.RepeatedTags;
@@ -96,6 +97,10 @@ final class EventTests {
       case Selector.Code(String text) -> item -> !item.isEnd && item.stored.code().equals(text);
       case Selector.Prefix(String text) ->
           item -> !item.isEnd && item.stored.code().startsWith(text);
+      case Selector.Codes codes -> {
+        Set<String> texts = codes.texts().collect(Collectors.toSet());
+        yield item -> !item.isEnd && texts.contains(item.stored.code());
+      }
       case Selector.Under _, Selector.TagIn _ ->
           throw new IllegalArgumentException("the query was not expanded");
       case Selector.AnyOf(List<Selector> branches) -> anyOf(branches);

@@ -191,6 +191,7 @@ public final class ListTimelines implements Timelines {
   public static boolean accepts(Selector selector, Event event) {
     return switch (selector) {
       case Selector.Code code -> event.code().equals(code.text());
+      case Selector.Codes codes -> codes.has(event.code());
       case Selector.Prefix prefix -> event.code().startsWith(prefix.text());
       case Selector.AnyOf any -> any.branches().stream().anyMatch(branch -> accepts(branch, event));
       case Selector.Except except ->

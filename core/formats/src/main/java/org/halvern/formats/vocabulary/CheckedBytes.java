@@ -49,6 +49,20 @@ final class CheckedBytes {
     return ByteBuffer.wrap(copy, from - start, length).slice();
   }
 
+  /** Keeps its last copy, for ranges that lie close together. For one thread. */
+  final class Cursor {
+    private byte[] copy = {};
+    private int start;
+
+    ByteBuffer read(int from, int length) {
+      if (from < start || from + length > start + copy.length) {
+        copy = CheckedBytes.this.read(from, length).array();
+        start = from - from % BLOCK_BYTES;
+      }
+      return ByteBuffer.wrap(copy, from - start, length);
+    }
+  }
+
   /** A range that is copied only as far as it is read. */
   InputStream stream(int from, int length) {
     return new InputStream() {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -79,6 +80,7 @@ public final class VocabularyFile implements Vocabulary {
 
   private final Synonyms synonyms = new Synonyms(this);
   private final RecentPlaces recent = new RecentPlaces();
+  private final Vocabulary asWritten = new WrittenVocabulary(this);
   private final CheckedBytes bytes;
   private final int version;
   private final int size;
@@ -313,7 +315,7 @@ public final class VocabularyFile implements Vocabulary {
 
   @Override
   public Vocabulary asWritten() {
-    return new WrittenVocabulary(this);
+    return asWritten;
   }
 
   IntStream linked(String code, Relation relation) {
@@ -326,6 +328,21 @@ public final class VocabularyFile implements Vocabulary {
     CodeRecord record = unchecked(() -> read(record(place)));
     recent.note(record.code, place);
     return record;
+  }
+
+  /** Reads records by their places, for one thread. Neighbours share one checked copy. */
+  IntFunction<CodeRecord> inOrder() {
+    CheckedBytes.Cursor offsets = bytes.new Cursor();
+    CheckedBytes.Cursor records = bytes.new Cursor();
+    return place -> {
+      ByteBuffer bounds = offsets.read(offsetsStart + 4 * place, 8);
+      int start = bounds.getInt();
+      int length = bounds.getInt() - start;
+      return start < 0 || length < 0 || length > CheckedBytes.BLOCK_BYTES
+          ? recordAt(place)
+          : unchecked(
+              () -> read(CodedInputStream.newInstance(records.read(HEADER_BYTES + start, length))));
+    };
   }
 
   private List<String> codes(int[] places) {
@@ -345,7 +362,15 @@ public final class VocabularyFile implements Vocabulary {
 
   private int placeOf(String code) {
     int known = recent.placeOf(code);
-    return known == RecentPlaces.UNKNOWN ? Math.max(-1, search(code, 0, size)) : known;
+    return known == RecentPlaces.UNKNOWN ? searchAll(code) : known;
+  }
+
+  private int searchAll(String code) {
+    int place = search(code, 0, size);
+    if (place >= 0) {
+      recent.note(code, place);
+    }
+    return Math.max(-1, place);
   }
 
   /** Its place in [from, to), or the complement of where it would be. */

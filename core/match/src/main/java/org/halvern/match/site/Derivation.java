@@ -61,7 +61,8 @@ record Derivation(Selector stored, boolean written, boolean atEnd, List<Predicat
               .toList();
       case Selector.Filtered filter ->
           of(filter.of(), written).stream().map(each -> each.filtered(filter, written)).toList();
-      case Selector.Named _, Selector.Under _ -> throw new IllegalArgumentException("it is stored");
+      case Selector.Named _, Selector.Codes _, Selector.Under _ ->
+          throw new IllegalArgumentException("it is stored");
     };
   }
 

@@ -50,32 +50,40 @@ public final class PreparedPlan {
     tracked = plan.tracked();
   }
 
-  /** Its bytes are a flag that says whether the rest is deflated, and then its records. */
+  /**
+   * Its bytes are its packed sets with their size, a flag that says whether the rest is deflated,
+   * and then its records.
+   */
   public static PreparedPlan of(Plan plan) {
-    Slice records = RecordCodec.encode(plan);
+    ByteSink sets = new ByteSink();
+    Slice records = RecordCodec.encode(plan, new ByteSink(), sets);
     boolean deflated = records.size() >= DEFLATE_FROM_BYTES;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Slice packed = sets.slice();
+    bytes.writeBytes(new ByteSink().writeUnsigned(packed.size()).slice().toArray());
+    bytes.write(packed.array(), packed.from(), packed.size());
     bytes.write(deflated ? 1 : 0);
     try (var out = deflated ? new DeflaterOutputStream(bytes) : bytes) {
       out.write(records.array(), records.from(), records.size());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new PreparedPlan(plan, Slice.of(bytes.toByteArray()), records.size());
+    return new PreparedPlan(plan, Slice.of(bytes.toByteArray()), records.size() + packed.size());
   }
 
   public static PreparedPlan read(Slice bytes) {
     try (InputStream in = recordsIn(bytes)) {
       byte[] records = in.readNBytes(MOST_RECORD_BYTES + 1);
-      if (records.length > MOST_RECORD_BYTES) {
+      Slice sets = bytes.reader().readSized();
+      if (records.length + sets.size() > MOST_RECORD_BYTES) {
         throw new Refusal(
             ErrorCode.TOO_COSTLY,
             "the query comes to too many codes for a node's heap of %,d MB, once UNDER is expanded. Narrow it, or give the replicas and gateways more heap"
                 .formatted(Runtime.getRuntime().maxMemory() >> 20));
       }
-      Plan plan = RecordCodec.decode(Slice.of(records), Plan.class);
+      Plan plan = RecordCodec.decode(Slice.of(records).reader(), sets.reader(), Plan.class);
       plan.program().checkOrder();
-      return new PreparedPlan(plan, Slice.of(bytes.toArray()), records.length);
+      return new PreparedPlan(plan, Slice.of(bytes.toArray()), records.length + sets.size());
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }
@@ -84,14 +92,19 @@ public final class PreparedPlan {
   /** The {@link #recordBytes} that reading it would give, as far as that is allowed. */
   public static long recordBytesIn(Slice bytes) {
     try (InputStream in = recordsIn(bytes)) {
-      return ByteStreams.exhaust(ByteStreams.limit(in, MOST_RECORD_BYTES));
+      return Math.min(
+          MOST_RECORD_BYTES,
+          bytes.reader().readSized().size()
+              + ByteStreams.exhaust(ByteStreams.limit(in, MOST_RECORD_BYTES)));
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }
   }
 
   private static InputStream recordsIn(Slice bytes) {
-    var rest = new ByteArrayInputStream(bytes.array(), bytes.from(), bytes.size());
+    Slice sets = bytes.reader().readSized();
+    int from = sets.from() + sets.size();
+    var rest = new ByteArrayInputStream(bytes.array(), from, bytes.from() + bytes.size() - from);
     return rest.read() == 1 ? new InflaterInputStream(rest) : rest;
   }
 

@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.halvern.model.CodeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public final class RecordCodec {
 
   /** Deeper than the language allows a selector to be, and shallow enough for any stack. */
   private static final int MAX_DEPTH = 768;
+
+  // How a set travels.
+  private static final int LISTED = 0;
+  private static final int PACKED = 1;
 
   private record Shape(List<Field> fields, Constructor<?> constructor) {}
 
@@ -87,9 +92,15 @@ public final class RecordCodec {
   private RecordCodec() {}
 
   public static Slice encode(Record message) {
-    ByteSink out = new ByteSink().writeUnsigned(VERSION);
+    ByteSink out = new ByteSink();
+    return encode(message, out, out);
+  }
+
+  /** The packed sets of codes go apart, since deflating them takes longer than sending them. */
+  static Slice encode(Record message, ByteSink out, ByteSink sets) {
+    out.writeUnsigned(VERSION);
     try {
-      new Writer(out, new IdentityHashMap<>()).record(message, message.getClass());
+      new Writer(out, sets, new IdentityHashMap<>()).record(message, message.getClass());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(e);
     }
@@ -99,15 +110,19 @@ public final class RecordCodec {
   /** The slices in the result are parts of the one given. */
   public static <T extends Record> T decode(Slice bytes, Class<T> type) {
     ByteSource in = bytes.reader();
+    return decode(in, in, type);
+  }
+
+  static <T extends Record> T decode(ByteSource in, ByteSource sets, Class<T> type) {
     checkArgument(in.readUnsigned() == VERSION, "a message is not of version %s", VERSION);
     try {
-      return type.cast(new Reader(in, new ArrayList<>()).record(type, 0));
+      return type.cast(new Reader(in, sets, new ArrayList<>()).record(type, 0));
     } catch (ReflectiveOperationException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("a damaged message", e);
     }
   }
 
-  private record Writer(ByteSink out, IdentityHashMap<Object, Integer> written) {
+  private record Writer(ByteSink out, ByteSink sets, IdentityHashMap<Object, Integer> written) {
     @SuppressWarnings("EnumOrdinal") // VERSION covers the order of constants too.
     void write(Object value, Kind type) throws ReflectiveOperationException {
       switch (value) {
@@ -118,7 +133,20 @@ public final class RecordCodec {
         case Enum<?> constant -> out.writeUnsigned(constant.ordinal());
         case String text -> out.writeSized(Slice.of(text.getBytes(UTF_8)));
         case Slice slice -> out.writeSized(slice);
+        case CodeSet codes -> {
+          if (type.plain() == Set.class) {
+            out.writeUnsigned(PACKED);
+          }
+          Integer earlier = written.putIfAbsent(codes, written.size());
+          out.writeUnsigned(earlier == null ? 0 : 1 + earlier);
+          if (earlier == null) {
+            CodeSets.write(codes, sets);
+          }
+        }
         case Collection<?> items -> {
+          if (type.plain() == Set.class) {
+            out.writeUnsigned(LISTED);
+          }
           out.writeUnsigned(items.size());
           for (Object item : items) {
             write(item, requireNonNull(type.item()));
@@ -154,11 +182,14 @@ public final class RecordCodec {
     }
   }
 
-  private record Reader(ByteSource in, List<Object> read) {
+  private record Reader(ByteSource in, ByteSource sets, List<Object> read) {
     Object read(Kind type, int depth) throws ReflectiveOperationException {
       checkArgument(depth <= MAX_DEPTH, "a message is nested too deeply");
       Class<?> plain = type.plain();
       Kind item = type.item();
+      if (plain == CodeSet.class || (plain == Set.class && in.readUnsigned() == PACKED)) {
+        return codeSet();
+      }
       if (item != null) {
         List<Object> items = new ArrayList<>();
         for (int left = in.readCount(); left > 0; left--) {
@@ -191,6 +222,16 @@ public final class RecordCodec {
       Object value = record(cases.get(which), depth);
       read.add(value);
       return value;
+    }
+
+    private CodeSet codeSet() {
+      int earlier = in.readInt();
+      if (earlier == 0) {
+        read.add(CodeSets.read(sets));
+      }
+      Object set = earlier == 0 ? read.getLast() : read.get(earlier - 1);
+      checkArgument(set instanceof CodeSet, "a damaged message");
+      return (CodeSet) set;
     }
 
     private Object record(Class<?> type, int depth) throws ReflectiveOperationException {

@@ -12,7 +12,7 @@ public final class BareCodes {
   /** Every event of the codes of which the selector may accept one. */
   public Selector of(Selector selector) {
     return switch (selector) {
-      case Selector.Named _, Selector.Under _ -> selector;
+      case Selector.Named _, Selector.Codes _, Selector.Under _ -> selector;
       case Selector.Except except -> of(except.accepted());
       case Selector.Filtered filtered -> of(filtered.of());
       case Selector.AnyOf any -> {

@@ -4,17 +4,24 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.collect.Sets;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
+import org.halvern.model.CodeSet;
 import org.halvern.model.NameList;
+import org.halvern.model.NewerTags;
 import org.halvern.model.SortedNames;
 
 /** A number for each code, to be summed over the codes that selectors name. Immutable. */
 public final class CodeCounts {
+  private static final Set<String> CONCEPT_KEYS =
+      Set.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID, "source");
+
   private final SortedNames codes;
 
   /** The sum over the codes before each place. */
@@ -58,6 +65,31 @@ public final class CodeCounts {
     return sum;
   }
 
+  /**
+   * A closer guess than that sum, and no bound: rows asked for by their concepts have those codes.
+   */
+  public long guess(Selector selector) {
+    Set<Selector> codes = Sets.newIdentityHashSet();
+    Map<CodeSet, Selector> sets = new IdentityHashMap<>();
+    addLikelyCodes(selector, codes, sets);
+    codes.addAll(sets.values());
+    return sum(List.copyOf(codes));
+  }
+
+  private static void addLikelyCodes(
+      Selector selector, Set<Selector> codes, Map<CodeSet, Selector> sets) {
+    switch (selector) {
+      case Selector.Codes set -> sets.put(set.set(), set);
+      case Selector.Tagged(Selector _, String key, CodeSet set) when CONCEPT_KEYS.contains(key) ->
+          sets.putIfAbsent(set, new Selector.Codes(set, List.of("")));
+      case Selector.Filtered filtered -> addLikelyCodes(filtered.of(), codes, sets);
+      case Selector.AnyOf any
+          when !any.branches().stream().allMatch(Selector.Named.class::isInstance) ->
+          any.branches().forEach(branch -> addLikelyCodes(branch, codes, sets));
+      default -> codes.add(selector);
+    }
+  }
+
   private BitSet placesOf(List<Selector> selectors) {
     BitSet places = new BitSet();
     forEachRange(codes, selectors, places::set);
@@ -86,6 +118,11 @@ public final class CodeCounts {
             named instanceof Selector.Prefix
                 ? endOfPrefix(codes, named.text(), from)
                 : from + (found < 0 ? 0 : 1));
+      }
+      case Selector.Codes set -> {
+        if (seen.add(selector)) {
+          set.forEachIn(codes, place -> sink.accept(place, place + 1));
+        }
       }
       case Selector.Under _ -> throw new IllegalArgumentException("UNDER is not expanded");
       case Selector.Except except -> visit(codes, except.accepted(), seen, sink);

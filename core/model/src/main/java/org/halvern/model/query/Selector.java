@@ -2,8 +2,13 @@ package org.halvern.model.query;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.halvern.model.CodeSet;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.SortedTexts;
 import org.halvern.model.Texts;
 import org.halvern.model.Units;
 
@@ -40,6 +45,38 @@ public sealed interface Selector {
 
     public Under(String code) {
       this(code, Reach.BELOW);
+    }
+  }
+
+  /** Each code of a concept set, after each of the qualifiers. The empty one is none. */
+  record Codes(CodeSet set, List<String> qualifiers) implements Selector {
+    public boolean has(String code) {
+      for (String qualifier : qualifiers) {
+        if (code.startsWith(qualifier) && set.contains(code.substring(qualifier.length()))) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Whether the test passes for the place of one of them among the stored codes. */
+    public boolean anyIn(SortedTexts stored, IntPredicate test) {
+      return qualifiers.stream().anyMatch(qualifier -> set.anyIn(stored, qualifier, test));
+    }
+
+    public void forEachIn(SortedTexts stored, IntConsumer places) {
+      var _ =
+          anyIn(
+              stored,
+              place -> {
+                places.accept(place);
+                return false;
+              });
+    }
+
+    /** This builds a text for each. */
+    public Stream<String> texts() {
+      return qualifiers.stream().flatMap(qualifier -> set.stream().map(qualifier::concat));
     }
   }
 

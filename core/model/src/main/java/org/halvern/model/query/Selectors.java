@@ -62,7 +62,7 @@ public final class Selectors {
   /** The selectors that this one is made of. */
   public static List<Selector> childrenOf(Selector selector) {
     return switch (selector) {
-      case Selector.Named _, Selector.Under _ -> List.of();
+      case Selector.Named _, Selector.Codes _, Selector.Under _ -> List.of();
       case Selector.AnyOf any -> any.branches();
       case Selector.Except except -> List.of(except.accepted(), except.rejected());
       case Selector.TagIn in -> List.of(in.of(), in.codes());

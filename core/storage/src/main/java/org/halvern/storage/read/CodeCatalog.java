@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Comparison;
 import org.halvern.storage.segment.SeriesTable;
@@ -28,7 +30,18 @@ public final class CodeCatalog {
   }
 
   public boolean hasEvents(CodeFilter selector) {
+    // One of the first few codes of a large set is usually there.
+    boolean isBareSets = !selector.isFiltered && selector.ranges.length == 0;
     for (SegmentView view : segments) {
+      if (isBareSets) {
+        Cancellation.check();
+        IntPredicate isLive =
+            series -> view.hasLiveRow(series, series + 1, EventFilter.Constant.ALL);
+        if (selector.sets.stream().anyMatch(set -> set.anySeries(view.segment.series, isLive))) {
+          return true;
+        }
+        continue;
+      }
       SeriesRuns runs = new SeriesRuns(view.segment, selector);
       for (int run = 0; run < runs.size(); run++) {
         if (view.hasLiveRow(runs.firstSeries(run), runs.endSeries(run), runs.filter(run))) {

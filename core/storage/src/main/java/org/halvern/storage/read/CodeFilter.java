@@ -5,9 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.halvern.model.Cancellation;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
@@ -22,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class CodeFilter {
   private static final AtomicLong SERIALS = new AtomicLong();
 
+  /** Each code that is found is looked for in every set, so further ones become ranges. */
+  private static final int MOST_SETS = 512;
+
+  /** A set by itself of up to so many codes is found faster by their hashes. */
+  private static final int FEW_CODES = 8;
+
   /** Stands for this object in cache keys, which must not keep it alive. */
   public final long serial = SERIALS.incrementAndGet();
 
@@ -33,6 +44,12 @@ public final class CodeFilter {
   /** Each of those once. */
   final EventFilter[] distinct;
 
+  /** It also accepts what these do. Their codes are not among the ranges. */
+  final List<FilteredSet> sets;
+
+  /** Filters that were put together for codes of the sets. Equal ones are one instance. */
+  private final Map<EventFilter, EventFilter> united = new ConcurrentHashMap<>();
+
   /** Whether it asks more of some event than its code. */
   public final boolean isFiltered;
 
@@ -40,7 +57,9 @@ public final class CodeFilter {
   final @Nullable CodeList list;
 
   @SuppressWarnings("ReferenceEquality")
-  private CodeFilter(FilteredRanges flat, @Nullable CodeNumbers codes) {
+  private CodeFilter(
+      FilteredRanges flat, Collection<FilteredSet> sets, @Nullable CodeNumbers codes) {
+    this.sets = List.copyOf(sets);
     ranges = flat.ranges();
     filters = flat.filters();
     Set<EventFilter> each = Sets.newIdentityHashSet();
@@ -50,17 +69,22 @@ public final class CodeFilter {
       }
     }
     distinct = each.toArray(EventFilter[]::new);
-    isFiltered = Arrays.stream(distinct).anyMatch(filter -> filter != EventFilter.Constant.ALL);
+    isFiltered =
+        Stream.concat(Arrays.stream(distinct), sets.stream().map(FilteredSet::filter))
+            .anyMatch(filter -> filter != EventFilter.Constant.ALL);
     list = codes != null && CodeList.isWorthIt(ranges) ? new CodeList(flat, codes) : null;
   }
 
   public static CodeFilter of(Selector selector) {
-    return new CodeFilter(flatten(selector, FilteredRanges::of), null);
+    return of(selector, null, FilteredRanges::of);
   }
 
   /** One for the store that has these numbers. */
-  static CodeFilter of(Selector selector, CodeNumbers codes, Lists lists) {
-    return new CodeFilter(flatten(selector, lists), codes);
+  static CodeFilter of(Selector selector, @Nullable CodeNumbers codes, Lists lists) {
+    List<FilteredSet> sets = new ArrayList<>();
+    boolean isSmall = selector instanceof Selector.Codes few && few.set().size() <= FEW_CODES;
+    FilteredRanges flat = flatten(selector, lists, isSmall ? null : sets);
+    return new CodeFilter(flat, new LinkedHashSet<>(sets), codes);
   }
 
   /** Gives {@link FilteredRanges#of}, which may have been made for another selector. */
@@ -73,7 +97,7 @@ public final class CodeFilter {
     void accept(int first, int end, EventFilter filter);
   }
 
-  /** Passes on the series that it names, in order. */
+  /** Passes on the series of its ranges, in order, with the filters of those alone. */
   void forEachIn(SeriesTable table, SeriesSink sink) {
     if (list == null || !list.forEachIn(table, sink)) {
       table.expect(ranges.length);
@@ -86,9 +110,16 @@ public final class CodeFilter {
 
   /** What an event with this code must pass. */
   EventFilter filterOf(String code) {
-    return filterOf(code.getBytes(UTF_8));
+    EventFilter filter = filterOf(code.getBytes(UTF_8));
+    for (FilteredSet set : sets) {
+      if (set.codes().has(code)) {
+        filter = united.computeIfAbsent(EventFilter.either(filter, set.filter()), both -> both);
+      }
+    }
+    return filter;
   }
 
+  /** The same by the ranges alone. */
   EventFilter filterOf(byte[] text) {
     int low = 0;
     for (int high = ranges.length; low < high; ) {
@@ -103,37 +134,60 @@ public final class CodeFilter {
     return inside ? filters[low] : EventFilter.Constant.NONE;
   }
 
-  private static FilteredRanges flatten(Selector selector, Lists lists) {
+  /**
+   * @param sets takes the packed sets. If it is null, they become ranges too
+   */
+  private static FilteredRanges flatten(
+      Selector selector, Lists lists, @Nullable List<FilteredSet> sets) {
     Cancellation.check();
     return switch (selector) {
       case Selector.Named code -> FilteredRanges.of(List.of(code));
-      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches, lists);
+      case Selector.Codes codes -> {
+        if (sets == null || sets.size() == MOST_SETS) {
+          yield lists.rangesOf(codes.texts().<Selector.Named>map(Selector.Code::new).toList());
+        }
+        sets.add(new FilteredSet(codes, EventFilter.Constant.ALL));
+        yield FilteredRanges.of(List.of());
+      }
+      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches, lists, sets);
       case Selector.Except except -> ofExcept(except, lists);
-      case Selector.Valued valued -> flatten(valued.of(), lists).restrict(filterOf(valued));
-      case Selector.Dated(Selector of, long since, long until, boolean byDate) ->
-          flatten(of, lists)
-              .restrict(
-                  byDate
-                      ? new EventFilter.Dates(since, until)
-                      : new EventFilter.Period(since, until));
-      case Selector.Tagged(Selector of, String key, var values) ->
-          flatten(of, lists).restrict(new EventFilter.Tagged(key, values));
-      case Selector.Having(Selector of, Trait trait) ->
-          flatten(of, lists).restrict(new EventFilter.Has(trait));
-      case Selector.Measured(Selector of, Measure measure) ->
-          flatten(of, lists).restrict(new EventFilter.Measured(measure));
-      case Selector.Under _, Selector.TagIn _, Selector.EndOf _, Selector.Written _ ->
-          throw new IllegalArgumentException("this must be worked out before storage sees it");
+      case Selector.Filtered filtered -> {
+        EventFilter filter = testOf(filtered);
+        int before = sets == null ? 0 : sets.size();
+        FilteredRanges ranges = flatten(filtered.of(), lists, sets);
+        if (sets != null) {
+          sets.subList(before, sets.size()).replaceAll(set -> set.restrict(filter));
+        }
+        yield ranges.restrict(filter);
+      }
+      case Selector.Under _ -> throw notForStorage();
     };
   }
 
+  private static EventFilter testOf(Selector.Filtered filtered) {
+    return switch (filtered) {
+      case Selector.Valued valued -> filterOf(valued);
+      case Selector.Dated(Selector _, long since, long until, boolean byDate) ->
+          byDate ? new EventFilter.Dates(since, until) : new EventFilter.Period(since, until);
+      case Selector.Tagged(Selector _, String key, var values) ->
+          new EventFilter.Tagged(key, values);
+      case Selector.Having(Selector _, Trait trait) -> new EventFilter.Has(trait);
+      case Selector.Measured(Selector _, Measure measure) -> new EventFilter.Measured(measure);
+      case Selector.TagIn _, Selector.EndOf _, Selector.Written _ -> throw notForStorage();
+    };
+  }
+
+  private static IllegalArgumentException notForStorage() {
+    return new IllegalArgumentException("this must be worked out before storage sees it");
+  }
+
   private static FilteredRanges ofExcept(Selector.Except except, Lists lists) {
-    FilteredRanges rejected = flatten(except.rejected(), lists);
+    FilteredRanges rejected = flatten(except.rejected(), lists, null);
     FilteredRanges byOwnCode =
-        flatten(except.accepted(), lists)
+        flatten(except.accepted(), lists, null)
             .combine(rejected, (kept, dropped) -> EventFilter.both(kept, EventFilter.not(dropped)));
     return byOwnCode.restrict(
-        EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected, null))));
+        EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected, List.of(), null))));
   }
 
   private static EventFilter filterOf(Selector.Valued valued) {
@@ -144,14 +198,15 @@ public final class CodeFilter {
         : EventFilter.both(new EventFilter.UnitIs(valued.unit()), values);
   }
 
-  private static FilteredRanges ofBranches(List<Selector> branches, Lists lists) {
+  private static FilteredRanges ofBranches(
+      List<Selector> branches, Lists lists, @Nullable List<FilteredSet> sets) {
     List<Selector.Named> names = new ArrayList<>();
     List<FilteredRanges> parts = new ArrayList<>();
     for (Selector branch : branches) {
       if (branch instanceof Selector.Named name) {
         names.add(name);
       } else {
-        parts.add(flatten(branch, lists));
+        parts.add(flatten(branch, lists, sets));
       }
     }
     parts.add(lists.rangesOf(names));

@@ -2,13 +2,13 @@ package org.halvern.storage.read;
 
 import java.util.List;
 import java.util.Set;
+import org.halvern.model.CodeSet;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
 import org.halvern.storage.codec.ValueColumn;
 import org.halvern.storage.segment.ConceptTags;
-import org.halvern.storage.segment.TagIndex;
 
 /**
  * What a selector asks of an event besides its code. Build filters with the static methods. Rows
@@ -84,7 +84,7 @@ public sealed interface EventFilter {
       this.key = key;
       this.values = values;
       conceptKey = ConceptTags.numberOf(key);
-      ids = conceptKey == ConceptTags.NONE ? new long[0] : TagIndex.idsIn(values);
+      ids = conceptKey == ConceptTags.NONE ? new long[0] : CodeSet.conceptIdsIn(values);
       hash = 31 * key.hashCode() + values.hashCode();
     }
 

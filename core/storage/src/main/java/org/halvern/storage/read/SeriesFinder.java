@@ -1,5 +1,6 @@
 package org.halvern.storage.read;
 
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -55,6 +56,33 @@ final class SeriesFinder {
   }
 
   void find(CodeFilter selector) {
+    var ofSets = new BitSet();
+    selector.sets.forEach(set -> set.markSeries(segment.series, sieve, ofSets));
+    if (ofSets.isEmpty()) {
+      findRanges(selector, this::take);
+      return;
+    }
+    int[] next = {ofSets.nextSetBit(0)};
+    CodeFilter.SeriesSink withSets =
+        (first, end, filter) -> {
+          int from = first;
+          for (; next[0] < end; next[0] = ofSets.nextSetBit(next[0] + 1) & Integer.MAX_VALUE) {
+            int series = next[0];
+            if (from < series) {
+              take(from, series, filter);
+            }
+            take(series, series + 1, selector.filterOf(segment.series.codes.get(series)));
+            from = Math.max(from, series + 1);
+          }
+          if (from < end) {
+            take(from, end, filter);
+          }
+        };
+    findRanges(selector, withSets);
+    withSets.accept(segment.series.size(), segment.series.size(), EventFilter.Constant.NONE);
+  }
+
+  private void findRanges(CodeFilter selector, CodeFilter.SeriesSink found) {
     Cancellation.check();
     int ranges = selector.ranges.length;
     ImmutableRoaringBitmap some =
@@ -65,9 +93,10 @@ final class SeriesFinder {
       some.stream()
           .forEach(
               series ->
-                  take(series, series + 1, selector.filterOf(segment.series.codes.utf8(series))));
+                  found.accept(
+                      series, series + 1, selector.filterOf(segment.series.codes.utf8(series))));
     } else {
-      selector.forEachIn(segment.series, this::take);
+      selector.forEachIn(segment.series, found);
     }
   }
 

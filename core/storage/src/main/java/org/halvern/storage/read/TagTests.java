@@ -103,6 +103,7 @@ final class TagTests {
     return switch (test) {
       case EventFilter.Tagged tagged -> List.of(tagged.key);
 
+      case EventFilter.Measured(Measure.HasTag measure) -> List.of(measure.key());
       case EventFilter.Measured(Measure.TagNumber measure) -> List.of(measure.key());
       case EventFilter.Measured(Measure.TagOrElse measure) ->
           List.of(measure.key(), measure.other());

@@ -1,7 +1,14 @@
 package org.halvern.storage.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Streams;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.halvern.model.Cancellation;
+import org.halvern.model.query.Selector;
 import org.halvern.storage.state.Content;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Tail;
@@ -9,6 +16,9 @@ import org.halvern.storage.state.Visibility;
 
 /** A tail at one version. */
 public record TailView(Layer layer, Visibility visibility) {
+  /** Looking for a code costs about as much as passing the codes of so many rows. */
+  private static final int ROWS_PER_SEARCH = 16;
+
   /** Passes on the live rows whose codes lie in the range. */
   public void forEachLive(CodeRange range, Consumer<Tail.Row> action) {
     layer
@@ -23,14 +33,39 @@ public record TailView(Layer layer, Visibility visibility) {
   }
 
   void forEachAccepted(CodeFilter selector, Consumer<Content> action) {
+    Set<String> ofSets = new TreeSet<>();
+    selector.sets.forEach(set -> addCodesOf(set.codes(), ofSets));
+    for (String code : ofSets) {
+      EventFilter filter = selector.filterOf(code);
+      forEachLive(CodeRange.of(new Selector.Code(code)), row -> offer(row, filter, action));
+    }
+    Consumer<Content> ofRanges =
+        content -> {
+          if (!ofSets.contains(content.code())) {
+            action.accept(content);
+          }
+        };
     if (selector.ranges.length > layer.rows()) {
-      forEachLive(CodeRange.EVERY_CODE, row -> offer(row, selector.filterOf(row.code()), action));
+      forEachLive(CodeRange.EVERY_CODE, row -> offer(row, selector.filterOf(row.code()), ofRanges));
       return;
     }
     for (int i = 0; i < selector.ranges.length; i++) {
       EventFilter filter = selector.filters[i];
-      forEachLive(selector.ranges[i], row -> offer(row, filter, action));
+      forEachLive(selector.ranges[i], row -> offer(row, filter, ofRanges));
     }
+  }
+
+  /** Adds those that the tail has. */
+  private void addCodesOf(Selector.Codes codes, Set<String> found) {
+    Stream<CodeRange> ranges =
+        (long) ROWS_PER_SEARCH * codes.set().size() > layer.rows()
+            ? Stream.of(CodeRange.EVERY_CODE)
+            : codes.texts().map(code -> CodeRange.of(new Selector.Code(code)));
+    ranges
+        .flatMap(range -> Streams.stream(layer.tail().codesIn(range)))
+        .map(code -> new String(code, UTF_8))
+        .filter(codes::has)
+        .forEach(found::add);
   }
 
   private static void offer(Tail.Row row, EventFilter filter, Consumer<Content> action) {

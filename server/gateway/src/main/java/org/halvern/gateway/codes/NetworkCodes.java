@@ -2,7 +2,6 @@ package org.halvern.gateway.codes;
 
 import com.google.common.collect.Maps;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -85,7 +84,7 @@ public final class NetworkCodes {
     return switch (selector) {
       case Selector.Filtered filtered -> eventsPerPatient(filtered.of()) / 2;
       // A code may have come since the totals, so none counts as absent.
-      default -> (1.0 + table.events.sum(List.of(selector))) / patients;
+      default -> (1.0 + table.events.guess(selector)) / patients;
     };
   }
 }

@@ -5,7 +5,9 @@ import com.google.common.hash.Hashing;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.stream.LongStream;
+import org.halvern.model.CodeSet;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Measure;
@@ -55,6 +57,14 @@ public final class QueryHash {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     switch (node) {
       case null -> {}
+      case CodeSet codes -> {
+        Long hash = known.get(codes);
+        if (hash == null) {
+          hash = hash(List.copyOf(codes), Kept.NOTHING);
+          known.put(codes, hash);
+        }
+        return hash;
+      }
       case Collection<?> items -> {
         LongStream hashes = items.stream().mapToLong(item -> hash(item, Kept.NOTHING));
         hashes = kept == Kept.ORDER ? hashes : hashes.sorted();

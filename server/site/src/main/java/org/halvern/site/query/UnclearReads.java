@@ -64,6 +64,8 @@ public record UnclearReads(String site, SiteState state, UnclearCorrections uncl
         case Selector.Code(String code) -> byCode.get(code);
         case Selector.Prefix(String start) ->
             byCode.values().stream().filter(event -> event.code().startsWith(start)).toList();
+        case Selector.Codes codes ->
+            byCode.values().stream().filter(event -> codes.has(event.code())).toList();
         case Selector.AnyOf any -> ofList(any);
         case Selector.Except except -> of(except.accepted());
         case Selector.Filtered filter ->

@@ -148,38 +148,62 @@ public final class AsWritten {
     String code = event.code().substring(Qualifiers.of(event.code()).length());
     return dated
         .withCode(tags.getOrDefault("standard", code))
-        .with(dated.details().withEnd(end(dated, tags)));
+        .with(dated.details().withEnd(Ending.of(tags).at(Timelines.Row.of(dated, 0))));
   }
 
-  private static @Nullable End end(Event event, Map<String, String> tags) {
-    String table = tags.getOrDefault(TABLE, "");
-    if (OF_ONE_DAY.contains(table)) {
-      return after(event, 1);
+  /**
+   * How the rows with some tags end.
+   *
+   * @param always the end that they all have, if any
+   * @param orElse the end of one that has none stored, if any
+   * @param days after their date, or null if they have no such default
+   * @param keepsOwn whether a stored end comes before that default
+   */
+  public record Ending(
+      @Nullable End always, @Nullable End orElse, @Nullable Integer days, boolean keepsOwn) {
+    /** All that {@link #of} reads, and the tag that moves a row's start. */
+    public static final Set<String> TAGS =
+        Set.of(TABLE, COLUMN, DATE, END, NewerTags.EMPTY_END, DAYS_SUPPLY);
+
+    public static Ending of(Map<String, String> tags) {
+      String table = tags.getOrDefault(TABLE, "");
+      if (OF_ONE_DAY.contains(table)) {
+        return new Ending(null, null, 1, false);
+      }
+      Long written = date(tags.get(END));
+      if (written != null) {
+        return new Ending(new End(written, 0, true), null, null, false);
+      }
+      boolean isOpen = tags.containsKey(NewerTags.EMPTY_END) && tags.containsKey(COLUMN);
+      End open = isOpen ? End.OPEN : null;
+      if (!WITH_DEFAULT_END.contains(table)) {
+        return new Ending(null, open, null, true);
+      }
+      double supply = Measure.numberIn(tags, DAYS_SUPPLY);
+      return new Ending(
+          null, open, Double.isNaN(supply) ? 1 : (int) supply, !tags.containsKey(END));
     }
-    Long written = date(tags.get(END));
-    if (written != null) {
-      return new End(written, 0, true);
+
+    /** Of a row that already starts as written. */
+    public @Nullable End at(Timelines.Row row) {
+      if (always != null) {
+        return always;
+      }
+      End stored = row.end();
+      if (stored == null && orElse != null) {
+        return orElse;
+      }
+      return days == null || (stored != null && keepsOwn) ? stored : after(row, days);
     }
-    End stored = event.details().end();
-    if (stored == null && tags.containsKey(NewerTags.EMPTY_END) && tags.containsKey(COLUMN)) {
-      return End.OPEN;
-    }
-    if (!WITH_DEFAULT_END.contains(table) || (stored != null && !tags.containsKey(END))) {
-      return stored;
-    }
-    double supply = Measure.numberIn(tags, DAYS_SUPPLY);
-    return after(event, Double.isNaN(supply) ? 1 : (int) supply);
   }
 
-  private static End after(Event event, int days) {
-    long date = event.localDate() + days * SECONDS_PER_DAY;
+  private static End after(Timelines.Row row, int days) {
+    long date = row.localDate() + days * SECONDS_PER_DAY;
     long within = Math.clamp(date, Times.EARLIEST, Times.startOfDay(Times.LATEST));
-    return days < 0 || within >= event.time()
+    return days < 0 || within >= row.time()
         ? new End(within, 0, true)
         : new End(
-            event.time(),
-            (int) ((within - Times.startOfDay(event.time())) / SECONDS_PER_DAY),
-            true);
+            row.time(), (int) ((within - Times.startOfDay(row.time())) / SECONDS_PER_DAY), true);
   }
 
   /** Null for none, and for a tag that someone else wrote with another meaning. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The events of a selector that has {@link Derivation}s. Nearly every row starts as written where
- * it is stored, so whole events are read only for ends, and for a batch that has one that does not.
+ * it is stored, so instants are read as they are stored, except in a batch that has one that does
+ * not.
  */
 final class DerivedSelection implements Timelines.Selection {
   private static final Measure DATED = new Measure.TagNotIn(AsWritten.DATE, Set.of(AsWritten.NONE));
@@ -157,6 +158,12 @@ final class DerivedSelection implements Timelines.Selection {
   /** Events that are alike pass the same parts, so each is taken from the first that it passes. */
   @Override
   public void readEvents(Timelines.Batch batch, Timelines.EventSink sink) {
+    if (parts.size() == 1
+        && parts.getFirst().keepsStarts()
+        && parts.getFirst().derivation.written()) {
+      parts.getFirst().stored.readEvents(batch, new WrittenRows(sink, isAmendedIn(batch)));
+      return;
+    }
     Map<Seen, Integer> firstParts = new HashMap<>();
     for (int i = 0; i < parts.size(); i++) {
       int number = i;
@@ -179,21 +186,15 @@ final class DerivedSelection implements Timelines.Selection {
   private static void read(
       Part part, Timelines.Batch batch, Novelty isNew, Timelines.EventSink sink) {
     Derivation derivation = part.derivation;
-    // Most of what is read as written is observation periods, which only an amendment changes.
-    boolean keepsPeriods =
-        part.keepsStarts()
-            && derivation.stored().equals(new Selector.Code(AsWritten.PERIOD))
-            && !part.isAmendedIn(batch);
+
     part.stored.readEvents(
         batch,
-        keepsPeriods
-            ? sink
-            : (lane, row) -> {
-              Event stored = row.event();
-              derivation
-                  .apply(stored)
-                  .filter(_ -> isNew.test(lane, stored, row.visit()))
-                  .ifPresent(event -> sink.accept(lane, Timelines.Row.of(event, row.visit())));
-            });
+        (lane, row) -> {
+          Event stored = row.event();
+          derivation
+              .apply(stored)
+              .filter(_ -> isNew.test(lane, stored, row.visit()))
+              .ifPresent(event -> sink.accept(lane, Timelines.Row.of(event, row.visit())));
+        });
   }
 }

@@ -1,6 +1,8 @@
 package org.halvern.storage.read;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.halvern.model.Cancellation;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -40,6 +42,7 @@ final class EventScan implements Timelines.Row {
   private @Nullable String code;
   private DetailColumns.@Nullable Edges edges;
   private @Nullable RowReader reader;
+  private @Nullable ChosenTags chosenTags;
 
   @SuppressWarnings("NullAway.Init") // It stands for no row until it is given a segment.
   EventScan(AskedPatients asked, Timelines.EventSink sink) {
@@ -52,6 +55,7 @@ final class EventScan implements Timelines.Row {
     series = 0;
     endOfSeries = 0;
     reader = null;
+    chosenTags = null;
     scan.start(view, asked.asSet());
     scan.addRuns(runs);
     scan.flush();
@@ -162,6 +166,18 @@ final class EventScan implements Timelines.Row {
   @Override
   public boolean isDateAlone() {
     return segment.details != null && reader().isDateAlone(row);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A reader asks with one instance.
+  public Map<String, String> tags(Set<String> keys) {
+    if (segment.details == null) {
+      return Map.of();
+    }
+    if (chosenTags == null || chosenTags.names != keys) {
+      chosenTags = new ChosenTags(segment.details, keys);
+    }
+    return chosenTags.of(series(), row);
   }
 
   @Override

@@ -78,6 +78,7 @@ class WireTest {
   @Test
   void aPlanTooLargeForTheHeapIsRefusedAsTooCostly() throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(0); // No packed sets.
     bytes.write(1);
     try (var out = new DeflaterOutputStream(bytes)) {
       out.write(new byte[PreparedPlan.MOST_RECORD_BYTES + 1]);

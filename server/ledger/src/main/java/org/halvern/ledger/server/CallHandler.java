@@ -42,14 +42,15 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       LedgerMachine machine,
       Reviewer reviewer,
       WitnessQuorum witnesses,
-      CommandQueue own) {
+      CommandQueue own,
+      CommandQueue relayed) {
     this.witnesses = witnesses;
     this.reviewer = reviewer;
     this.self = self;
     this.replica = replica;
     this.machine = machine;
     this.own = own;
-    this.relayed = new CommandQueue(replica::propose);
+    this.relayed = relayed;
   }
 
   @Override

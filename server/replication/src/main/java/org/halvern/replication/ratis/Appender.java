@@ -56,7 +56,7 @@ final class Appender extends LogAppenderBase {
   private volatile boolean cannotCall;
   private volatile Deadline slowAt = Deadline.after(LeaderLatency.SLOW_SPELL);
   private boolean forgot;
-  private boolean reachable = true;
+  private volatile boolean reachable = true;
 
   /** While a follower takes nothing, it is sent one entry at a time. */
   private boolean lastExchangeFailed;
@@ -112,6 +112,11 @@ final class Appender extends LogAppenderBase {
 
   boolean isAnswering() {
     return isRunning() && !silentAt.passed();
+  }
+
+  /** Whether the last call to the follower failed, or its answer is overdue. */
+  boolean isSilent() {
+    return !reachable || !(isAnswering() || isNew());
   }
 
   private void noteAnswer() {

@@ -1,0 +1,69 @@
+# Electing the ledger's leader without every hospital
+
+**Problem.** Call the three ledger nodes D (down), R (restarted) and U (unbroken). A volume that is rolled back looks like a restart. So an entry that D and R committed without U may now be on no running node.
+R and U therefore asked most replicas of *every* site before they elected. One dead site stopped all writes and queries, and among 300 sites one is always dead.
+
+The cure must lose nothing that was kept before: no write, pin, audit entry, token act or definition.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Elect once half of the sites have answered, and doubt the rest | Answers stay right. But a pin or audit entry that only D holds is overwritten, where the wait would have kept it. And a write that only the dead site saw forces a rebuild, which voids every token. |
+| The same, and most sites witness every entry before it is acknowledged | Every query has an audit entry. That is a synced write on 300 replicas for each query, and a hospital's write would wait for other hospitals. |
+| Acknowledge only what all three nodes hold, and drop a silent one with the word of most sites | It also covers D and R failing at the same instant. But every entry waits for the slowest node, a paused follower stalls the ledger, and losing one machine that has a ledger node and half of the sites stops it. |
+| Five ledger nodes | It already works, and moves the problem to two down and one restarted. It needs five machines. |
+| **A pact:** while D is silent, R and U promise that both hold all that is acknowledged | That is so anyway while D is silent, so it costs nothing. With all nodes up there is no pact. |
+
+## The protocol
+
+A pact has a number, its *holders* (a bare majority of the ledger's nodes) and its *sites* (those that were not retired when it was made). The log has at most one in force.
+
+1. **Making.** When an entry was committed by a bare majority and the other members do not answer, a pact of that majority is logged. Nobody else is asked.
+2. **Keeping.** An entry that is applied under a pact is answered only if every holder has synced it, or else once the pact's end is committed after it in the same history.
+3. **Ending.** Nodes are told "pact n is over", and sync that. The end is logged only once *all holders* have done so, or a quorum of replicas at *most of its sites*.
+4. **Using.** A candidate need not hear every site if, asked afresh:
+   - some ledger node has applied pact n, and a holder of it has run without a break since it was part of a working ledger;
+   - the candidate's log is as advanced as those of all ledger nodes that answer;
+   - enough replicas to meet every quorum answer at *half* of the pact's sites; and
+   - no node that answers was told that pact n, or a later one, is over.
+
+   It must still hold the highest mark that anyone shows, and it still doubts every site until that site is heard.
+
+## Why it is safe
+
+Assume what was assumed before: a running process does not lose its log, and a quorum of a site's replicas does not forget what it synced. Take a candidate that passes rule 4, with U as the unbroken holder, and any acknowledged entry e.
+
+*The end of pact n was not committed before the election.* Otherwise rule 3 had been met before. Either all holders knew, and U would have said so. Or most of the pact's sites knew, and any half of the same list includes one of them. The list is in the pact, so adding or retiring sites cannot part the two.
+
+*If e comes after the pact,* it was applied under it. With no end committed, rule 2 says that U synced e. U has not lost it, and the candidate's log is as advanced as U's, so it has e.
+
+*If e comes before the pact,* it is in the log of the node that applied the pact, and so in the candidate's.
+
+So the candidate has every acknowledged entry, of whatever kind. The rule sits where entries are proposed (`Pacts.propose`), and knows no command. A new kind of saved data gets it by being a ledger command.
+
+D may hold entries that were committed but never acknowledged. They are overwritten, and D rejoins as any replica does whose history differs. No mark of theirs has left the ledger, so no site is "forgotten" for them.
+
+## Traps found while writing this
+
+- **Ending a pact by a mark,** as a revocation is witnessed, hands out the mark of an entry that may yet be lost. A few sites that had taken it and then fell silent would force a rebuild. So the end is a number, and not a place in the log.
+- **The end may be committed by a later leader.** A paused D could wake after R and U have overwritten e, end the pact through them, and acknowledge e. Hence "in the same history" in rule 2.
+- **An end that is only in the log** may be synced at U but not yet applied, and U would still vouch. So holders are told outside the log too.
+- **An emptied replica forgets the number.** Every answer of the ledger carries it, as it does the mark.
+
+## What it costs
+
+One new wait. D was cut off, comes back, and U fails before the pact is ended, which takes one entry and one call. If half of the sites are down too, R and D answer nothing until U or most sites return. Had D restarted, they would have waited before as well.
+No design avoids that. With half of the sites on each side, R and D cannot tell that U is not electing with a rolled-back R, so one side must wait.
+
+## What still waits for every site
+
+- D and R fail so close together that no entry is committed between, or D hangs and R restarts within about a second.
+- Both R and U have restarted. They could both be rolled back to a pact that is over. Electing would be safe against one rollback, but would lose what D holds after two, and before this change that was kept.
+- More than half of the sites are silent.
+
+## A limit that stays
+
+After most ledger nodes restart, a site with one replica of three up is missing from new snapshots. That replica may lack the last acknowledged write and its mark, so if it confirmed its site, a complete answer could lack the write.

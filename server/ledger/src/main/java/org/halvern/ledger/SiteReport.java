@@ -82,6 +82,12 @@ public record SiteReport(
         expired);
   }
 
+  public boolean hasTotalsOf(SiteReport other) {
+    return patientCount == other.patientCount
+        && noteCount == other.noteCount
+        && rowsChanged == other.rowsChanged;
+  }
+
   Point point() {
     return Point.newBuilder().setPosition(position).setHash(hash).build();
   }

@@ -17,7 +17,6 @@ import org.halvern.model.Event;
 import org.halvern.replication.BackupFile;
 import org.halvern.replication.Mark;
 import org.halvern.replication.files.Disk;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,9 +64,9 @@ class RestoredSiteTest {
 
   @ParameterizedTest
   @CsvSource({"p1, 200", "p2, 409"})
-  @KnownBug("what a restored site must hold")
   void aRequestThatChangesNothingLeavesABackupEnough(String patient, int status) throws Exception {
     start(1);
+    Path backup = backUp("a.zip");
     Mark backedUp = cluster.site("a-1").replica().applied();
 
     cluster.at("a-1").persistently(node -> node.write(event("first", 1, patient))).expect(status);
@@ -75,6 +74,9 @@ class RestoredSiteTest {
     assertThat(cluster.site("a-1").contents().reportable().position())
         .as("what a restored site must hold")
         .isLessThanOrEqualTo(backedUp.position());
+    cluster.stop("a-1");
+    restore(backup, "a-1");
+    assertThat(cluster.at("a-1").persistently(NodeClient::export).events()).containsExactly(FIRST);
   }
 
   @Test

@@ -122,8 +122,9 @@ public final class Contents {
   }
 
   /**
-   * Likewise, short of entries that only expire versions. If the ledger covered those, a backup
-   * with every acknowledged write would still lack the site's floor.
+   * Likewise, short of entries that only expire versions, or whose writes were all repeats or
+   * refused. If the ledger covered those, a backup with every acknowledged write would still lack
+   * the site's floor. Read after {@link #progress}, it has all changes up to there.
    */
   public SiteReport reportable() {
     return reportable;
@@ -239,11 +240,20 @@ public final class Contents {
       case KIND_NOT_SET ->
           throw new UnknownFormatException("entry " + stamp + " is from a later release");
     }
-    publish(entry.mark());
-    if (!command.hasExpireBefore() || respelled > 0) {
-      reportable = progress;
+    SiteReport after = facts.reportAt(entry.mark());
+    if (!after.hasTotalsOf(progress) || changesMoreThanTotals(command, stamp)) {
+      reportable = after;
     }
+    publish(entry.mark());
     return verdicts;
+  }
+
+  private boolean changesMoreThanTotals(Command command, long stamp) {
+    return switch (command.getKindCase()) {
+      case EXPIRE_BEFORE -> false;
+      case WRITES, DECISIONS -> writes.keptBooksAt(stamp) || !facts.wereUpgradedBefore(stamp);
+      default -> true;
+    };
   }
 
   /** Readers learn of an entry only here, when all of its effects are in place. */

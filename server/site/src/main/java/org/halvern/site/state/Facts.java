@@ -97,6 +97,11 @@ final class Facts implements SiteReport.Facts {
     return new SiteVersion(0, mark.position(), mark.hash(), List.copyOf(oldParts.keySet()), 0);
   }
 
+  /** Up to the upgrade, the totals do not count all changes. */
+  boolean wereUpgradedBefore(long stamp) {
+    return isUpgraded() && upgradedAt < stamp;
+  }
+
   SiteReport reportAt(Mark mark) {
     return new SiteReport(
         mark.position(),

@@ -32,6 +32,9 @@ final class WriteApplier {
   private final FinishedChanges finished;
   private final StagedLoads loads;
 
+  /** The last entry in which a write stored rows that are no events, and so are not counted. */
+  private long lastBookkeeping;
+
   WriteApplier(
       EventStore store,
       Facts facts,
@@ -56,6 +59,10 @@ final class WriteApplier {
     return finished.note(stamp, write.getChange(), verdict);
   }
 
+  boolean keptBooksAt(long stamp) {
+    return lastBookkeeping == stamp;
+  }
+
   private Verdict save(long stamp, int format, List<Event> events) {
     Verdict verdict = verdict(store.apply(stamp, events));
     if (format > Commands.SECOND_FORMAT
@@ -65,6 +72,7 @@ final class WriteApplier {
       if (!repeated.holds().isEmpty()) {
         var _ = store.apply(stamp, repeated.holds());
         sources.noteHeld(stamp, repeated.sources());
+        lastBookkeeping = stamp;
       }
     }
     return verdict;
@@ -188,6 +196,7 @@ final class WriteApplier {
     Verdict verdict = save.apply(events);
     if (!verdict.hasConflict()) {
       sources.noteCorrected(stamp, originals.sources());
+      lastBookkeeping = stamp;
     }
     return verdict.hasStored()
         ? verdict.toBuilder().setStored(verdict.getStored() - originals.rows().size()).build()

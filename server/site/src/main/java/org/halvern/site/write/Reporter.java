@@ -56,17 +56,18 @@ public final class Reporter {
     this.ledger = ledger;
   }
 
-  /** Waits until a committed ledger entry covers the mark. */
+  /** Waits until a committed ledger entry covers every change up to the mark. */
   Standing cover(Mark mark, Deadline deadline) {
     replica.await(mark, deadline.left());
+    long lastChange = lastChangeThrough(mark);
     while (true) {
       Standing known = latest;
-      if (known != null && covers(known, mark)) {
+      if (known != null && covers(known, mark.position())) {
         return known;
       }
       try {
-        Standing answer = report(mark.position(), deadline);
-        if (covers(answer, mark)) {
+        Standing answer = report(lastChange, deadline);
+        if (covers(answer, lastChange)) {
           return answer;
         }
       } catch (Refusal refusal) {
@@ -84,8 +85,16 @@ public final class Reporter {
     return ledger.contact().isLost();
   }
 
-  private boolean covers(Standing coverage, Mark mark) {
-    return coverage.getFloor().getPosition() >= mark.position()
+  private long lastChangeThrough(Mark mark) {
+    Contents contents = state.contents();
+    // A replica that has just gone back to its checkpoint cannot tell.
+    return contents.progress().position() < mark.position()
+        ? mark.position()
+        : Math.min(mark.position(), contents.reportable().position());
+  }
+
+  private boolean covers(Standing coverage, long position) {
+    return coverage.getFloor().getPosition() >= position
         && holds(coverage.getFloor().getPosition(), coverage.getFloor().getHash());
   }
 

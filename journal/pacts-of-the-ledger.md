@@ -64,6 +64,15 @@ No design avoids that. With half of the sites on each side, R and D cannot tell 
 - Both R and U have restarted. They could both be rolled back to a pact that is over. Electing would be safe against one rollback, but would lose what D holds after two, and before this change that was kept.
 - More than half of the sites are silent.
 
-## A limit that stays
+## Two limits that stay
 
 After most ledger nodes restart, a site with one replica of three up is missing from new snapshots. That replica may lack the last acknowledged write and its mark, so if it confirmed its site, a complete answer could lack the write.
+
+A site that is configured but has never started is missing after such a restart too, since the ledger may have forgotten its first report. The planned cure was to have other sites witness a site's first report, and to leave out a site of which they know nothing. It was worked through on paper, and not built:
+
+- Today that site's own silence keeps answers incomplete. With the cure, a ledger that is restored together with its witnesses would give complete answers without writes that the silent site still holds. That breaks a promise.
+- Waiting for half of the sites gains nothing over waiting for all that have reported, since any unconfirmed site makes answers incomplete anyway.
+- Witnesses retire, and the ledger may forget that as well. Sites that first reported under an earlier release have no witness. Each needs a rule of its own.
+- A hospital's first write would wait for other hospitals.
+
+Taking the site out of `cluster.yaml` until it can start has none of these faults.

@@ -1,0 +1,12 @@
+# A repeated or refused write outdated a backup
+
+**Symptom.** A site was restored from a backup that had every event, and stayed missing until `accept-loss`. Snapshots made since the backup lacked it for good.
+
+**Cause.** A write is judged when its log entry is applied, so a repeat and a conflict have entries too. The site reported each entry to the ledger, whose floor then lay past the backup.
+
+**Fix.** `Contents.reportable` moves only if an entry changes the site's totals of rows, names or notes, or stores rows of bookkeeping. A request that changed nothing is acknowledged once the ledger covers the last entry that did, which includes the first copy.
+It still calls the ledger. Answering from the last known standing would have let a retired site acknowledge a repeat, and a large write pass its check that the ledger is there.
+
+Loads through staged segments and parts of corrections still move the floor, even if they store nothing. They change more state than the totals show.
+
+**Test.** `RestoredSiteTest.aRequestThatChangesNothingLeavesABackupEnough`.

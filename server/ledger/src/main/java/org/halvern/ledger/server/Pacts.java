@@ -70,9 +70,7 @@ final class Pacts {
     Results results = CommandQueue.resultsOf(applied);
     Pact pact = results.getPact();
     if (!results.hasPact()) {
-      if (applied.othersAreSilent()) {
-        tryTo(() -> make(applied.holders()));
-      }
+      makeIfAlone(applied);
     } else if (!applied.holders().containsAll(pact.getHoldersList())) {
       endAfter(applied.mark(), pact);
     } else if (!applied.othersAreSilent()
@@ -89,9 +87,14 @@ final class Pacts {
     return problem.filter(_ -> machine.pact().isPresent());
   }
 
-  private void make(Set<String> holders) {
-    Pact.Builder draft = Pact.newBuilder().setNumber(knownToBeOver.getAsLong());
-    var _ = commit(Command.newBuilder().setMakePact(draft.addAllHolders(new TreeSet<>(holders))));
+  private void makeIfAlone(Applied last) {
+    if (last.othersAreSilent()) {
+      Set<String> holders = new TreeSet<>(last.holders());
+      LOG.info("The ledger goes on with {} alone", holders);
+      Pact.Builder draft =
+          Pact.newBuilder().setNumber(knownToBeOver.getAsLong()).addAllHolders(holders);
+      tryTo(() -> commit(Command.newBuilder().setMakePact(draft)));
+    }
   }
 
   private void endAfter(Mark entry, Pact pact) {
@@ -128,7 +131,10 @@ final class Pacts {
           new PactEvidence(
               new HeardReplicas(node.cluster(), Map.copyOf(told), machine::replicasOf));
       if (evidence.allowsEnding(pact) || areGivenUp(evidence.silentHolders(pact))) {
-        return commit(Command.newBuilder().setEndPact(pact.getNumber()));
+        Applied ended = commit(Command.newBuilder().setEndPact(pact.getNumber()));
+        LOG.info("The ledger no longer needs all of {}", pact.getHoldersList());
+        makeIfAlone(ended);
+        return ended.mark();
       } else if (isLastLook) {
         String advice =
             "the ledger last ran on %s alone, and needs them or most sites to go on with other nodes; start %s"
@@ -149,10 +155,9 @@ final class Pacts {
   }
 
   /** In an entry of its own, so that all commands of any other entry are under one pact. */
-  private Mark commit(Command.Builder command) {
-    return replica
-        .propose(CommandQueue.entryOf(List.of(command.build())), SiteWitness.LONG_TIMEOUT)
-        .mark();
+  private Applied commit(Command.Builder command) {
+    return replica.propose(
+        CommandQueue.entryOf(List.of(command.build())), SiteWitness.LONG_TIMEOUT);
   }
 
   private static void tryTo(Runnable change) {

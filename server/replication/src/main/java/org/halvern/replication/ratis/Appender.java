@@ -114,9 +114,11 @@ final class Appender extends LogAppenderBase {
     return isRunning() && !silentAt.passed();
   }
 
-  /** Whether the last call to the follower failed, or its answer is overdue. */
+  /** Whether the follower has hung up, failed its last call, or is overdue. */
   boolean isSilent() {
-    return !reachable || !(isAnswering() || isNew());
+    return !member.context().peers().isConnectedTo(node)
+        || !reachable
+        || !(isAnswering() || isNew());
   }
 
   private void noteAnswer() {

@@ -118,8 +118,8 @@ class SummariesTest {
     String query = "\"A\" THEN WITHIN 60 DAYS \"B\" AND NOT \"C\" BEFORE IT";
     Strategy early = new Strategy(true, Unit.NONE, Ask.Kind.EARLY);
     for (int year = 0; year < 10; year++) {
-      add("a", "A", 365 * year * DAY);
-      add("a", "B", (365 * year + 20) * DAY);
+      add("a", "A", 365L * year * DAY);
+      add("a", "B", (365L * year + 20) * DAY);
     }
     add("b", "C", -100 * DAY);
     Findings standing = runPage(query, early);

@@ -6,7 +6,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Evaluator;
@@ -127,7 +126,7 @@ public final class SummaryReader {
   /** The batch, for an evaluator. */
   public Evaluator.Inputs inputs() {
     Supplier<Rows[]> channels = Suppliers.memoize(this::split);
-    Map<Rows, Rows> sure = new IdentityHashMap<>();
+    IdentityHashMap<Rows, Rows> sure = new IdentityHashMap<>();
     return (select, _) -> {
       Rows rows = channels.get()[form.channelOf(select)];
       return cells == null || select.possible() ? rows : sure.computeIfAbsent(rows, cells::sure);

@@ -27,7 +27,7 @@ public class TagTiming {
 
   private long rows;
 
-  /** REPLICA_FOLDER EMPTY_FOLDER ROWS omop|numbered|text|two|none|flat */
+  /** REPLICA_FOLDER EMPTY_FOLDER ROWS omop|ranges|numbered|text|two|none|flat */
   public static void main(String[] args) throws IOException {
     new TagTiming().run(Path.of(args[0]), Path.of(args[1]), Integer.parseInt(args[2]), args[3]);
   }
@@ -115,6 +115,7 @@ public class TagTiming {
       switch (kind) {
         case "numbered" -> tags.put("order", "A" + (rows + row) * 7);
         case "text" -> tags.put("order", Long.toString(random.nextLong() >>> 1, 36) + "x");
+        case "ranges" -> tags.computeIfPresent("range_high", (_, _) -> "" + random.nextInt(9999) / 10.0);
         case "two" -> {
           tags.keySet().retainAll(Set.of("type", "status"));
           details = details.withRowCodes(List.of());
@@ -137,7 +138,7 @@ public class TagTiming {
       Supplier<Set<String>> some =
           () -> random.ints(size, 0, ids.size()).mapToObj(ids::get).collect(Collectors.toSet());
       time(view, size + " plain codes", () -> byCode(some.get()));
-      if (kind.equals("omop")) {
+      if (kind.equals("omop") || kind.equals("ranges")) {
         time(view, size + " concepts", () -> byId(some.get()));
         time(view, size + " concepts, over their range", () -> overRange(byId(some.get())));
         time(view, size + " concepts, at some care sites", () -> atSomeSites(byId(some.get())));

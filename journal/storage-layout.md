@@ -153,7 +153,7 @@ body = (section, padded to 8 bytes)* end:u64* count:u64
 
 | Part | Sections | Class |
 | --- | --- | --- |
-| Header | Which optional parts follow (1 details, 2 visits, 4 patches), and 8 if rollups leave out the rows that have kills; how many withdrawn parts up to its newest stamp it is known to lack | |
+| Header | Which optional parts follow (1 details, 2 visits, 4 patches), and 8 if rollups leave out the rows that have kills; how many withdrawn parts up to its newest stamp it is known to lack; the heap that ended it early, if any | |
 | Ids | The bytes used; each id's bytes as ranks among those; the usual length; each start's drift from a multiple of it | `IdColumn` |
 | Id index | Rows; (rest of key, row) sorted by the top 36 bits of the id's XXH3; each bucket's first entry | `KeyIndex` |
 | Revisions | One column; optionally its patches | `PatchedColumn` |
@@ -165,7 +165,7 @@ body = (section, padded to 8 bytes)* end:u64* count:u64
 | Postings | Each row's moment | |
 | Values | Order-preserving integers; for each block, its decimals or "float bits", and whether its base means "no value" | `ValueColumn` |
 | Rollups | Ranges of series; for each, a bitset of moments, set bits before each word, rows at each set bit | `Rollup` |
-| Details, optional | Each series' forms; each row's place among them; end distances; the variants and their words | `DetailColumns`, `Dating`, `VariantDictionary` |
+| Details, optional | Each series' forms; each row's place among them; end distances; texts, shapes, tags and [their index](tag-layouts.md) | `DetailColumns` |
 
 Patches are laid out as kills are, and each replaces one row's number. Queries never read the ids, their index or the revisions. Nearly every column is a `PackedColumn`: blocks of 64 numbers, each stored as its distance from the block's
 smallest, so any number is read without its neighbours.

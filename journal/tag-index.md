@@ -1,5 +1,7 @@
 # An index of concepts' tags
 
+[Segment version 4](tag-layouts.md#what-was-built) has since replaced this index by a stored one, of values and not hashes.
+
 ## The problem
 
 ATLAS's concept sets go by id, so each asks every code for the tag `standard_id`. The store answered by reading the tags of every form of every series, twice: once to select, and once to look for amended rows.
@@ -41,7 +43,7 @@ All counts equal those of Circe's SQL on DuckDB. These are single runs on 32 vir
 | Freshly loaded, first queries | 83 | 308 | 1,732 | 8,187 |
 | The same after live writes of 9,000 such rows to each site, with more going on | 70 | 231 | 1,088 | 4,529 |
 
-The slowest is definition 1033, with 109,000 descendants. Its time goes to expanding, sending and flattening the set, and [the plan](tag-layouts.md#plans) deals with that.
+The slowest is definition 1033, with 109,000 descendants. Its time goes to expanding, sending and flattening the set, and not to the index.
 
 The index takes 4.0 bytes an event here, which `queryBytes` counts. Opening a segment takes 0.82 µs a row, for 0.48. Building it has 7% of a site's samples in a load.
 Flat events were no slower. In two alternating runs of `experiments/query-path` on 120,000 patients, everyday shapes took 13.4 and 12.2 scaled core-seconds, against the release's 18.1 and 13.3. Heavy ones took 71 and 70, against 75 and 76.

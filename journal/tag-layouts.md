@@ -1,6 +1,6 @@
 # How to store OMOP's tags
 
-This is a measured design. None of it is in the product yet. [The prototypes](../experiments/tag-layouts) print the bytes and the kernels' times.
+Segment version 4 came of this. The first half is the study made beforehand, in which "today" is version 3. [What was built](#what-was-built) differs from its choice in several ways. [The prototypes](../experiments/tag-layouts) print the bytes and the kernels' times.
 
 ## The problem
 
@@ -27,7 +27,7 @@ Bytes an event. The first column is the four sites as they are. The others are t
 | The writer's heap, MB | 94 | 459 | 2,550 | 339 | 36 |
 
 Memory also holds the ids' locators, 2.5 bytes. A segment under 262,144 rows holds its whole id index instead, 5.1 bytes.
-On 79 million such events, resident memory grew by 61 bytes an event and disk by 68, before [the index of tags](tag-index.md) added 4 in memory. The manual's figures are those.
+On 79 million such events, resident memory grew by 61 bytes an event and disk by 68, before [the index of tags](tag-index.md) added 4 in memory. 
 
 There are two causes.
 
@@ -105,52 +105,83 @@ On 32 overloaded cores, the command took 78 µs of CPU a row, or 95 while it was
 So the joined variant costs time as it costs bytes. Every stream has a dictionary of variants, which hardly ever repeat. Today's writer takes 5.9 µs a row at 4 million rows, and 3.0 without tags.
 Splitting the variant in the model and in the streams should remove about half of the sites' work and a third of the command's. That leaves some 80 µs, so **the layout alone will not reach 200,000 rows a second.** The collector's settings and the spool must change too.
 
-## The plan
+## What was built
 
-### Format: segment version 4
+`DetailColumns` gives the bytes. E and H stayed, and these parts of the plan did not.
 
-Only `DetailColumns` changes. Ends, and the other sections, stay as they are.
-
-```
-details  = Words, Concepts, RowTags, ends
-Words    = stems:TextColumn, firstWordOfStem, ending          sorted by key, stem and number; ending -1 is none
-Concepts = firstFormOfSeries, formOfRow, templateOfForm, otherSeriesOfForm,
-           (wordOfForm, firstPostingOfWord, formOfPosting)*    one for each key with many values; postings only for ids
-           templates, and TagIndex's bitmaps of series
-RowTags  = setOfRow, firstWordOfSet, word, (key, wordOfRow)*   the last for keys that were moved out
-```
-
-A form keeps its `Dating` and bound in its template. A number with a leading zero leaves that zero in the stem, so every text comes back exactly. The concept's keys are `ConceptTags`, with `standard`, `unit`, `unit_id`, `range_low` and `range_high`.
-If real ranges vary within a concept, they only make more forms, as they do today.
-
-### Classes
-
-- `segment.Words`, `ConceptForms` and `RowTags`, each with its writer, replace `VariantDictionary` for new files. The writers keep numbers in `NameTable`s and off the heap, never objects, so `RowBuffer` fills to 4 million rows within 96 MB.
-- `DetailColumns` becomes an interface with `variant(series, row)`. The old class stays as its reader of versions 1 to 3, with `TagIndexBuilder`.
-- `TagIndex` keeps its four questions, and answers them from the postings. `TagSieve` and `SeriesFinder` stay as they are.
-- `FormFilters` resolves a filter for a form, and leaves the row's tags open. For them it makes a new resolved filter, `EventFilter.InSets`: a bitset of set numbers, worked out once for each segment. `SegmentView.passing` tests it. A test that reads both parts, such as `TagOrElse`, falls back to resolving each distinct pair of form and set.
-
-### Old segments
-
-They open whole, as now. `CompactionPolicy` gains a last rule: when idle, merge neighbours of an old version, up to a full segment. A merge already keeps every row's id, revision, birth and kills, and swaps files without a new stamp. So no snapshot changes, and replicas may do it at different times.
-`StoreView.digest` must be the same before and after, at every version that is kept. A segment of version 4 says in its header whether a limit ended it early. The policy leaves such ones alone, also after a restart.
-Replicas copy each other's files, so no replica may write version 4 until all of its site can read it.
-
-### Plans
-
-For definition 1033, a site spent 53% of its samples flattening the same set for each filter that wraps it, and 23% in its segments. The gateway spent 38% expanding and respelling it, 19% summing its totals and 12% encoding it.
-
-- Make a concept set one selector, with its ids as a sorted array of numbers, sent once as gaps. The sites merge it with `Words`.
-- Send its codes only to a site that says it has rows without ids. `TagIndex.mayLack` already tells.
-- Resolve a selection's segments in parallel. Today one thread does all of them for up to 32,768 patients.
-- Give `AS WRITTEN` its ends from the template's table and the column of ends, without building events.
-
-### Three people
-
-| | First | Then |
+| Planned | Built | Why |
 | --- | --- | --- |
-| Format | The interface of `DetailColumns`, landed at once. Then `RowTags`, and a writer without objects, on today's dictionary (C with H). | `Words` and templates (E). The rewrite of old segments, tested on files of each release. |
-| Queries | The generator and the library in `bench`, with a third kept back. Concept sets as numbers. | `InSets`, parallel segments and `AS WRITTEN`. |
-| Loading | The collector's settings. Small segments join groups of ids. | Two dictionaries in the event streams and piles, one for concepts and one for rows' tags. A first load skips the spool. |
+| Words of a key and a value. A form names its row codes as "my own series" or "that other one". | One dictionary of values, whatever their keys, with row codes and sources in it. | `source` and a row code are then one number anyway. It takes the same bytes, and knows nothing of OMOP. |
+| Forms as six fixed columns, and sets with a column for each key that was moved out. | One structure for both, `TagLists`: a template, and slots for the keys with most values. | The data decides which keys get slots, for forms too. A column for each key would have been a cliff for thousands of rare keys. |
+| Tags are always split. | If the rows' own tags add fewer forms than a sixteenth of the rows, the forms hold them. | A hospital's tag that follows from the code cost a row nothing before, and still does. |
+| An interface, with the old dictionary as a second implementation. | `OldDetails` feeds the new writer when an old segment opens. | Queries have one path, and an old segment takes 24 bytes of memory at once, for 56. Opening it takes twice as long, until it is rewritten. |
+| The index says which series *may* pass, and each is then resolved. | `TagSieve` splits the series into parts, each with what is left of the filter. | The index is exact, since it holds values and not hashes. For a plain concept set nothing is left, so no form is read. |
+| A bitset of sets, worked out for each segment. | `InSets` works a template out when a row first has it. | The rows of one concept set have few of the templates. |
+| No replica writes version 4 until its whole site reads it. | Nothing. | This upgrade stops all nodes anyway. |
 
-Both steps of the format must land before a release, or it takes two versions. `TagIndexTest` and `StoreModelTest` already hold any layout equal to a scan. Add a key with a value for each row to both.
+The writer numbers texts and lists of numbers in tables off the heap (`DetailNumbers`). A merge translates numbers, and builds no map of tags. Replicas with heaps of 512 MB wrote segments of 2.4 to 4 million rows, which was all that their loads allowed.
+
+### Merges that gain nothing
+
+A merge that ran out of room ended its segment in the middle of a range of patients. Its outputs overlapped, which asked for the next merge. A mark in memory stopped that, until a restart.
+Storing the mark would have kept the overlap for good. So now the merge drops what it has collected, cuts the range, and begins again. Its outputs never overlap, and the policy needs no notion of siblings.
+Such a segment stores the heap that its writer had, and counts as full until twice that is spare. A plain flag would have kept the small segments of one busy minute for ever.
+
+## Results
+
+[`TagTiming`](../experiments/tag-timing) on 3 million events of `generate --library`, which the design was not made on. Three alternating runs on an idle machine of 32 AMD EPYC cores. Times are CPU: the median, and the worst run.
+
+| | Version 3, at 63fa3fe6 | Version 4 |
+| --- | --- | --- |
+| Segments | 35 | 1 |
+| Bytes an event: memory without the locators' 2.5; disk | 52.7; 63.2 | **12.2; 26.5** |
+| Writing, µs a row | 5.6 (6.7) | 2.8 (3.1) |
+| Merging | 5.4 (5.9) | 1.7 (1.7) |
+| Opening | 0.52 (0.60) | 0.05 (0.05) |
+| Opening a segment of version 3 | 0.81 (0.99) | **1.5 (1.6)** |
+| Reading and hashing whole events | 2.4 (2.7) | 2.4 (2.5) |
+| Finding the patients of 73 plain codes, ms | 1.7 (1.9) | 0.25 (0.28) |
+| Of 73 concepts | 10.8 (14.0) | 0.24 (0.25) |
+| Of 5,000 plain codes | 8.5 (10.0) | 3.1 (3.5) |
+| Of 5,000 concepts | 208 (239) | 2.3 (2.4) |
+| The same at some care sites | 256 (270) | 4.3 (4.3) |
+| The same over their reference range | 420 (576) | 10.9 (11.3) |
+| Of every row, by its type | 928 (996) | 20 (25) |
+
+The rows for plain codes show what large segments gain by themselves: 3 to 7 times. The rest of a concept set's gain is the exact index. A filter on a row's own tag takes 7 ns a row, where the floor is 0.2.
+
+The figures below are single runs on a busy machine, with the study's data.
+
+- Four sites with 15.5 million events took **16.9 bytes an event of resident memory** more than when they were empty, after a restart, and 26.8 of disk. Of that memory the store counts 15.2.
+- The same sites as release 0.3.0 had loaded them went from 178 segments to 8, in three or four merges each. All 62 definitions kept Circe's counts meanwhile. A restart then merged nothing.
+
+| Tags of 3.9 million rows | Segments | Memory, version 3 | Version 4 | A filter on every row, ns a row |
+| --- | --- | --- | --- | --- |
+| Two | 1 | 9.89 | 9.90 | 10, for 33 |
+| OMOP's | 1 | 55.8 | 12.1 | 7, for 780 |
+| With a reference range for each measurement | 1 | | 13.1 | About 1,000 for each distinct range |
+| With a numbered value for each row | 2 | 89 | 17.4 | 300 as a number, for 3,400 |
+| With 14 random characters for each row | 2 | | 35.1 | 23 by value; 1,100 as a number |
+
+A segment without details is 8 bytes longer than before, and otherwise the same.
+
+### What went wrong
+
+- `NOT IN` on a value for each row took 330 ns a row, because it decoded each. It is now the negation of a comparison of numbers.
+- Half of a merge's copying was looking each row's visit up by its text. Rows come by series, so the last visit never repeats. With that and a prefetch, a merge went from 3.4 µs a row to about 2.6 on the busy machine.
+- I gave a bitmap to values that one series in 32 has, as before. `table=measurement` fell just short, so every query rebuilt its bitmap from the list. The 32 most common values now get one.
+
+### The goals that were missed
+
+**Memory is 14.7 counted and 17 resident, and the goal 14.** Tags now take 2.9 of it: 1.0 for rows' templates, 0.4 for rows' forms, 1.0 for the forms and 0.5 for the index. The larger parts are older: moments and postings 3.0, visits 1.7, series 1.7, and locators 2.5.
+Visits look the best next step, since most rows of a moment share one.
+
+**Disk is 26.5, and the goal 20.** Ids take 10.5 and their index 5.1. Three ways were weighed, and none was built.
+
+| Way | Saves | Costs |
+| --- | --- | --- |
+| Deflate the sections that are held in memory | 3.1, measured with zlib at level 1 | 0.27 µs a row to write, and twice the time to open |
+| An index of row numbers and a few check bits | About 1.8 | Locators and joins need whole keys, so each start and each load would hash every id again. |
+| A key from which the id's first 36 bits follow | About 2.2, in place of the last | A random page for each id that is read, and a new key for every old segment |
+
+The best pair would leave 21.2. So 20 needs shorter ids, and those are fixed.

@@ -6,3 +6,4 @@
 - **Fix.** The outputs of all rewrites that ended a segment early count as siblings (`Rewrite.SPLIT_EARLY`), so a merge needs an input that is not one of them. Restarted with the fix, the same replica came to rest after 13 rewrites, in two minutes.
 - **Cost.** Segments that were split in a passing shortage wait for new data beside them, or a restart, before they are joined. That was already so for those of one merge. The mark is not stored, so a restart merges them again. Not measured.
 - **Test.** `SettledMergesTest`. Without the fix, 4 of its first 16 seeds passed 60 merges, all at 18 segments' worth of rows. With it, 150 seeds came to rest.
+- **Since.** Such a merge now [cuts its range of patients](../tag-layouts.md#merges-that-gain-nothing), and the mark is stored. Siblings are gone.

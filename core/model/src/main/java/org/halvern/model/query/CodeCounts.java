@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -70,14 +69,14 @@ public final class CodeCounts {
    */
   public long guess(Selector selector) {
     Set<Selector> codes = Sets.newIdentityHashSet();
-    Map<CodeSet, Selector> sets = new IdentityHashMap<>();
+    IdentityHashMap<CodeSet, Selector> sets = new IdentityHashMap<>();
     addLikelyCodes(selector, codes, sets);
     codes.addAll(sets.values());
     return sum(List.copyOf(codes));
   }
 
   private static void addLikelyCodes(
-      Selector selector, Set<Selector> codes, Map<CodeSet, Selector> sets) {
+      Selector selector, Set<Selector> codes, IdentityHashMap<CodeSet, Selector> sets) {
     switch (selector) {
       case Selector.Codes set -> sets.put(set.set(), set);
       case Selector.Tagged(Selector _, String key, CodeSet set) when CONCEPT_KEYS.contains(key) ->

@@ -157,8 +157,11 @@ class RolesTest {
     }
   }
 
-  /** The health checks, and on a gateway the files of the page. */
+  /** The health checks, and on a gateway the files of the page and the steps of signing in. */
   private static boolean isOpen(Node node, Endpoint route) {
+    if (node.self().role() == Role.GATEWAY && route.path().matches("/v1/sign-in(/tokens)?")) {
+      return true;
+    }
     boolean page = node.self().role() == Role.GATEWAY && !route.path().matches("/(v1|metrics).*");
     return route.method().equals("GET") && (page || route.path().matches("/(health|ready)"));
   }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.plan.Planner;
+import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Ask;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.RecordCodec;
@@ -66,6 +67,23 @@ class RequestsTest {
       assertThat(in.remaining()).isZero();
     }
     return runs.size() / 2;
+  }
+
+  @Test
+  void aSiteWhoseStretchesMeetNoOthersIsNotToldWhereOthersMet() {
+    long time = 2500 * Weeks.SECONDS;
+    MemoryNetwork network =
+        new MemoryNetwork(
+            List.of(
+                new SiteEvent("a", new Event("1", 1, false, "p", "A", time, Double.NaN, "")),
+                new SiteEvent("b", new Event("2", 1, false, "p", "B", time + 30, Double.NaN, "")),
+                new SiteEvent(
+                    "c", new Event("3", 1, false, "p", "B", time + 9_000_000, Double.NaN, ""))));
+    network.chooser = (_, _, _) -> new Strategy(false, Unit.NONE, Ask.Kind.STRETCHES);
+    assertThat(network.run("\"A\" THEN WITHIN 60 SECONDS \"B\"").count()).isEqualTo(1);
+    assertThat(network.requests.stream().flatMap(request -> request.questions().stream()))
+        .filteredOn(question -> question.ask().kind() == Ask.Kind.INTERLEAVED)
+        .hasSize(2);
   }
 
   /** The rest of a request follows from the query and the directory. */

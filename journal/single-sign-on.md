@@ -27,3 +27,12 @@ My first plan stopped there, and was unsafe. A rebuild voids all tokens, because
 - A token with 300 groups is 16 KB. Nodes allowed 8 KiB of headers, and the command took only shorter tokens from a file.
 - The library lets a token live a minute past its expiry. The gateway checks again.
 - The library reports a key that it will not look up yet as it does an issuer that is down. A foreign token would then get 503, which clients repeat, in place of 401.
+
+## What an independent test found
+
+It used an issuer of its own, with a session cookie, UUIDs as subjects and refresh tokens that work once, in Chromium and Firefox with TLS.
+
+- **After Sign out, the next person was let in as the last.** Other tabs went on renewing their tokens, and the note that makes the issuer ask again was kept for one gateway's address only. Asking for a password every time would have mended that, and ended single sign-on. So the page tells its other tabs, and goes to the issuer's end of the session. It names no address to return to, since an issuer refuses one that was not registered.
+- **Nobody could find a colleague's definition by name**, since its author was a UUID. A definition now keeps the issuer's name for them too. Limits and the trail still go by the subject.
+- `token revoke oidc:LOGIN` reported success and barred nobody. It now says when the trail has no such person. It still bars them, since one may be barred before a first query.
+- A token whose header is `null` got 500.

@@ -80,5 +80,5 @@ def _number(count: int | str) -> int | None:
 
 
 def definitions(listed: list[dict[str, Any]]) -> pd.DataFrame:
-    rows = [each | {"time": pd.Timestamp(each["time"])} for each in listed]
-    return pd.DataFrame(rows, columns=["name", "version", "query", "who", "time"])
+    rows = [each | {"time": pd.Timestamp(each["time"]), "who_name": each.get("whoName")} for each in listed]
+    return pd.DataFrame(rows, columns=["name", "version", "query", "who", "time", "who_name"])

@@ -50,7 +50,7 @@ class AllSitesUp(unittest.TestCase):
         self.assertEqual(GATEWAY.save_definition("from-python", text), "from-python@1")
         self.assertEqual(GATEWAY.definition("from-python@1"), text)
         self.assertEqual(rows(GATEWAY.definitions("PYTHÖN&co drug")[["name", "version"]]), ["from-python 1"])
-        self.assertEqual(list(GATEWAY.definitions("nowhere")), ["name", "version", "query", "who", "time"])
+        self.assertEqual(list(GATEWAY.definitions("nowhere")), ["name", "version", "query", "who", "time", "who_name"])
         self.assertEqual(GATEWAY.count('SAVED "from-python@1"').count, 2)
         saved = GATEWAY.save_definition("atlas-from-python", atlas=ATLAS)
         periods = GATEWAY.cohort(f'SAVED "{saved}"')

@@ -15,7 +15,8 @@ definitions <- function(gateway, search = "") {
   field <- function(name, type) vapply(listed, `[[`, type, name)
   data.frame(
     name = field("name", ""), version = field("version", 0), query = field("query", ""), who = field("who", ""),
-    time = as.POSIXct(field("time", ""), tz = "UTC", format = "%Y-%m-%dT%H:%M:%OS")
+    time = as.POSIXct(field("time", ""), tz = "UTC", format = "%Y-%m-%dT%H:%M:%OS"),
+    who_name = vapply(listed, function(one) c(one[["whoName"]], NA_character_)[[1]], "")
   )
 }
 

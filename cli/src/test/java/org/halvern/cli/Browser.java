@@ -191,6 +191,7 @@ final class Browser implements AutoCloseable {
     return driver.manage().logs().get("browser").getAll().stream()
         .map(LogEntry::getMessage)
         .filter(message -> !message.matches(".*/v1/.* Failed to load resource.*"))
+        .filter(message -> !message.contains("/favicon.ico")) // Of the test issuer.
         .toList();
   }
 

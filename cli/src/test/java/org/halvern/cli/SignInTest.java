@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.openqa.selenium.WindowType;
 
 @EnabledIf(
     value = "org.halvern.cli.Browser#isInstalled",
@@ -49,6 +50,7 @@ class SignInTest extends WorkbenchFixture {
   }
 
   private static void logIn(String subject, String group, String moreClaims) {
+    String groups = group.isEmpty() ? "" : ", \"groups\": [\"%s\"]".formatted(group);
     browser.sees("#token-dialog", "Sign in with your organisation");
     browser.click("Sign in with");
     Browser.eventually(() -> assertThat(browser.all("[name=username]")).isNotEmpty());
@@ -57,7 +59,7 @@ class SignInTest extends WorkbenchFixture {
     browser
         .all("[name=claims]")
         .getFirst()
-        .sendKeys("{\"aud\": \"halvern\", \"groups\": [\"%s\"] %s}".formatted(group, moreClaims));
+        .sendKeys("{\"aud\": \"halvern\" %s %s}".formatted(groups, moreClaims));
     browser.all("[type=submit]").getFirst().click();
   }
 
@@ -65,6 +67,58 @@ class SignInTest extends WorkbenchFixture {
     browser.click("Signed in as");
     browser.click("Sign out");
     browser.sees("#show-token", "Enter a token");
+  }
+
+  private static void signOutAtTheIssuer() {
+    browser.click("Signed in as");
+    browser.click("Sign out");
+    Browser.eventually(
+        () ->
+            assertThat(browser.driver.getCurrentUrl())
+                .contains("/endsession?", "id_token_hint=ey"));
+  }
+
+  @Test
+  void signingOutEndsTheOtherTabsToo() {
+    signOut();
+    logIn("leaver", "analysts", "");
+    browser.sees("#show-token", "oidc:leaver");
+    String first = browser.driver.getWindowHandle();
+    browser.driver.switchTo().newWindow(WindowType.TAB).get(page);
+    logIn("leaver", "analysts", "");
+    browser.sees("#show-token", "oidc:leaver");
+    signOutAtTheIssuer();
+    browser.driver.close();
+    browser.driver.switchTo().window(first);
+    browser.sees("#show-token", "Enter a token");
+  }
+
+  @Test
+  void aDraftOutlastsSigningInAgain() {
+    signOut();
+    logIn("typist", "analysts", "");
+    browser.sees("#show-token", "oidc:typist");
+    browser.run(BLEEDS);
+    browser.sees(".count", "25");
+    browser.write(BLEEDS + " -- my draft");
+    browser.click("Signed in as");
+    logIn("typist", "analysts", ", \"name\": \"Back\"");
+    browser.sees("#show-token", "Signed in as Back");
+    browser.sees(".cm-content", "-- my draft");
+  }
+
+  @Test
+  void aDefinitionIsFoundByItsAuthorsName() {
+    signOut();
+    logIn("5f5e-8940", "students", ", \"name\": \"Ward Köln\"");
+    browser.sees("#show-token", "Ward Köln");
+    browser.write(BLEEDS);
+    browser.click("Save…");
+    browser.sees("#save-dialog", "Save this query");
+    browser.all("#save-name").getFirst().sendKeys("bleeds\n");
+    browser.sees("#definitions", "Ward Köln");
+    assertThat(CLUSTER.run("definitions list", "KÖLN").succeeded().out())
+        .contains("bleeds@1", "oidc:5f5e-8940  Ward Köln");
   }
 
   @Test
@@ -100,6 +154,7 @@ class SignInTest extends WorkbenchFixture {
             issuer.token("two\nlines", "analysts"),
             own.get(0) + "." + better + "." + own.get(2),
             none + "." + better + ".",
+            "bnVsbA.bnVsbA.eA", // The header is null.
             "a.b.c")) {
       assertThat(refusalOf(token)).contains("this sign-in is not valid");
     }
@@ -119,9 +174,12 @@ class SignInTest extends WorkbenchFixture {
   void aRevokedPersonCannotSignInAgain() {
     for (String subject : List.of("plain", "a/b+c= d%2F\\;e")) {
       ask(issuer.token(subject, "analysts"), "--json").succeeded();
-      CLUSTER.run("token revoke", "oidc:" + subject).succeeded();
+      assertThat(CLUSTER.run("token revoke", "oidc:" + subject).succeeded().out())
+          .contains("from signing in");
       assertThat(refusalOf(issuer.token(subject, "analysts"))).contains("revoked your access");
     }
+    assertThat(CLUSTER.run("token revoke", "oidc:login-name").succeeded().out())
+        .contains("nobody of that name");
     assertThat(CLUSTER.run("token list").succeeded().out()).containsPattern("oidc:plain +revoked");
   }
 
@@ -153,7 +211,8 @@ class SignInTest extends WorkbenchFixture {
     browser.run("\"RXNORM:1\"");
     browser.sees(".count", "40");
 
-    signOut();
+    signOutAtTheIssuer();
+    browser.driver.get(page);
     assertThat(browser.driver.executeScript("return sessionStorage['halvern.grant']")).isNull();
     browser.sees("#token-dialog", "Sign in with");
     browser.click("Sign in with");
@@ -165,6 +224,8 @@ class SignInTest extends WorkbenchFixture {
     signOut();
     logIn("guest", "chess", "");
     browser.sees("#token-problem", "None of your groups has a role");
+    logIn("guest", "", "");
+    browser.sees("#token-problem", "has no \"groups\" claim");
     browser.driver.get(page + "signed-in?code=planted&state=other");
     browser.sees("#token-problem", "was not begun in this tab");
   }

@@ -1,15 +1,18 @@
 package org.halvern.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.halvern.cli.common.Durations;
 import org.halvern.cli.common.ExitCode;
+import org.halvern.client.HalvernClient;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.node.auth.Authenticator;
@@ -127,8 +130,29 @@ public final class TokenCommand {
     @Override
     public Integer call() throws IOException {
       admin("DELETE", null, "tokens", name);
-      out().println("Revoked token " + name + ".");
+      if (!Principal.isPerson(name)) {
+        out().println("Revoked token " + name + ".");
+      } else if (hasActed()) {
+        out().println("Barred " + name + " from signing in.");
+      } else {
+        out()
+            .printf(
+                "Barred %s, but the audit trail has nobody of that name. A subject is seldom the login"
+                    + " name: if this person has run queries, look their \"sub\" claim up at the issuer.%n",
+                name);
+      }
       return ExitCode.DONE;
+    }
+
+    private boolean hasActed() throws IOException {
+      String path = "/v1/audit?limit=1&who=" + URLEncoder.encode(name, UTF_8);
+      try (HalvernClient client = cluster.client()) {
+        JsonNode page = client.callLedger("GET", path, null);
+        while (page.path("entries").isEmpty() && page.has("nextBefore")) {
+          page = client.callLedger("GET", path + "&before=" + page.path("nextBefore"), null);
+        }
+        return !page.path("entries").isEmpty();
+      }
     }
   }
 }

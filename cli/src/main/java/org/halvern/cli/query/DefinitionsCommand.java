@@ -80,7 +80,10 @@ public final class DefinitionsCommand {
         for (SavedDefinition one : all) {
           out()
               .printf(
-                  row, one.id(), one.time().truncatedTo(ChronoUnit.SECONDS), printable(one.who()));
+                  row,
+                  one.id(),
+                  one.time().truncatedTo(ChronoUnit.SECONDS),
+                  printable((one.who() + "  " + one.whoName()).strip()));
         }
       }
       return ExitCode.DONE;

@@ -96,6 +96,7 @@ public final class DefinitionsClient implements DefinitionLibrary {
         idOf(body),
         body.path("query").asText(),
         body.required("who").asText(),
+        body.path("whoName").asText(),
         Instant.parse(body.required("time").asText()));
   }
 }

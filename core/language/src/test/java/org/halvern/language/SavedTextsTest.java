@@ -129,7 +129,7 @@ class SavedTextsTest implements DefinitionLibrary {
     lookUps.add(ids);
     ids.stream()
         .filter(id -> id.version() == 1 && firstVersions.containsKey(id.name()))
-        .map(id -> new SavedDefinition(id, firstVersions.get(id.name()), "ada", Instant.EPOCH))
+        .map(id -> new SavedDefinition(id, firstVersions.get(id.name()), "ada", "", Instant.EPOCH))
         .forEach(found);
   }
 

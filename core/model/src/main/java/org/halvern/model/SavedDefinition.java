@@ -7,9 +7,10 @@ import java.util.Optional;
  * One version of a query that was saved under a name, for everyone to use. It never changes.
  *
  * @param who the name of the token that saved it
+ * @param whoName what the issuer called them, if they had signed in; or empty
  * @param time by the clock of the gateway that took it
  */
-public record SavedDefinition(Id id, String query, String who, Instant time) {
+public record SavedDefinition(Id id, String query, String who, String whoName, Instant time) {
   /** Of its text in UTF-8. */
   public static final int MAX_BYTES = 1 << 20;
 

@@ -46,7 +46,7 @@ record DefinitionRoutes(
           QueryBody.text(body, "name").orElseThrow(() -> QueryBody.bad("name", "is missing"));
       SavedDefinition.requireName(name);
       String text = coordinator.read(question, account).text();
-      Json.send(request, 200, definitions.save(name, text, who.name(), RequestKey.of(request)));
+      Json.send(request, 200, definitions.save(name, text, who, RequestKey.of(request)));
     }
   }
 
@@ -98,6 +98,9 @@ record DefinitionRoutes(
     ObjectNode body = Json.MAPPER.valueToTree(definition.id());
     if (!definition.query().isEmpty()) {
       body.put("query", definition.query());
+    }
+    if (!definition.whoName().isEmpty()) {
+      body.put("whoName", definition.whoName());
     }
     return body.put("who", definition.who()).put("time", definition.time().toString());
   }

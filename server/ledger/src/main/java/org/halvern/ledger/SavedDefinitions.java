@@ -24,6 +24,7 @@ import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.Refusal;
 import org.halvern.model.SavedDefinition;
 import org.halvern.node.Deadline;
+import org.halvern.node.auth.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's way to the definitions that the ledger keeps. Calls block. */
@@ -51,7 +52,8 @@ public final class SavedDefinitions implements DefinitionLibrary {
    * Returns the text's version, which is a new one unless the newest has this text. A repeat of a
    * request gets its first version.
    */
-  public SavedDefinition.Id save(String name, String query, String who, RequestKey key) {
+  public SavedDefinition.Id save(String name, String query, Principal author, RequestKey key) {
+    String who = author.name();
     if (!UTF_8.newEncoder().canEncode(query)) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "the query has half of a surrogate pair");
     } else if (Utf8.encodedLength(query) > SavedDefinition.MAX_BYTES) {
@@ -68,6 +70,7 @@ public final class SavedDefinitions implements DefinitionLibrary {
                     .setName(name)
                     .setQuery(query)
                     .setWho(who)
+                    .setWhoName(author.shownName())
                     .setTimeMillis(entry.getTimeMillis()));
     Act whole = Act.onNetwork(who, Act.DEFINITION, name + " " + query);
     return idOf(call(key.putOn(command, whole)).getDefinition());
@@ -170,6 +173,7 @@ public final class SavedDefinitions implements DefinitionLibrary {
         idOf(definition),
         definition.getQuery(),
         definition.getWho(),
+        definition.getWhoName(),
         Instant.ofEpochMilli(definition.getTimeMillis()));
   }
 }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Review;
 import org.halvern.model.SavedDefinition;
+import org.halvern.node.auth.Principal;
 import org.junit.jupiter.api.Test;
 
 class SavedDefinitionsTest extends ThreeSites {
@@ -71,6 +73,7 @@ class SavedDefinitionsTest extends ThreeSites {
   }
 
   private SavedDefinition.Id save(String name, String query) {
-    return definitions().save(name, query, "ada", RequestKey.fresh());
+    var ada = new Principal("ada", List.of(), Optional.empty(), 1);
+    return definitions().save(name, query, ada, RequestKey.fresh());
   }
 }

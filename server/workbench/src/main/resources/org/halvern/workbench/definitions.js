@@ -26,8 +26,8 @@ export function listDefinitions(search, signal) {
 }
 
 /** @param {Definition} definition */
-function origin({ who, time }) {
-  return `${who}, ${new Date(time).toLocaleDateString([], { dateStyle: "medium" })}`;
+function origin({ who, whoName = who, time }) {
+  return `${whoName}, ${new Date(time).toLocaleDateString([], { dateStyle: "medium" })}`;
 }
 
 export class Definitions {

@@ -19,15 +19,16 @@ export class Drafts {
 
   /**
    * Even if the address still links to an earlier result. A link that was opened anew comes first.
+   * @param {boolean} isBackFromIssuer
    * @returns {string | undefined} the draft, if that link has taken its place
    */
-  restoreAfterReload() {
+  restoreAfterReload(isBackFromIssuer) {
     const [arrival] = performance.getEntriesByType("navigation");
     const isNew = arrival instanceof PerformanceNavigationTiming && arrival.type === "navigate";
     const draft = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
     if (draft.hash !== location.hash) return undefined;
     // A reload that failed, and is tried again, arrives as such a link.
-    if (isNew && location.hash) return draft.text;
+    if (isNew && location.hash && !isBackFromIssuer) return draft.text;
     this.#editor.text = draft.text;
     return undefined;
   }

@@ -13,6 +13,7 @@ import { Meaning } from "./meaning.js";
 import { Runner } from "./runner.js";
 import { Saver } from "./saving.js";
 import { Session } from "./session.js";
+import { hasReturned } from "./sign-in.js";
 import { SiteHealth } from "./sites.js";
 
 /** @import { Question } from "./types.js" */
@@ -120,7 +121,7 @@ waiting = link.question;
 editor.text = waiting?.query ?? (link.state === "damaged" ? "" : EXAMPLES[0].query);
 if (waiting) waiting.query = editor.text;
 importer.noteKept();
-importer.offerBack(drafts.restoreAfterReload());
+importer.offerBack(drafts.restoreAfterReload(hasReturned));
 importer.tellOfLink(link.state);
 runner.reset();
 session.resume();

@@ -1045,6 +1045,7 @@ paths:
                   expiresInMs: {type: integer}
                   refreshToken: {type: string}
                   shownName: {type: string}
+                  signOutUrl: {type: string, description: Where a browser ends the issuer's own session.}
         default: {$ref: "#/components/responses/Error"}
   /v1/token:
     get:
@@ -1118,6 +1119,7 @@ components:
         version: {type: integer}
         query: {$ref: "#/components/schemas/QueryText", description: Absent from a brief list.}
         who: {type: string, description: The name of the token that saved it.}
+        whoName: {type: string, description: "What the issuer called its author, if they had signed in."}
         time: {type: string, format: date-time}
     QueryText:
       type: string

@@ -58,7 +58,8 @@ export class Saver {
 
   #tellIfTaken() {
     const newest = this.#existing.find(({ name }) => name === this.#name.value.trim());
-    this.#say(newest ? `This adds a version after ${idOf(newest)}, by ${newest.who}.` : "", "");
+    const author = newest?.whoName ?? newest?.who;
+    this.#say(newest ? `This adds a version after ${idOf(newest)}, by ${author}.` : "", "");
   }
 
   /**

@@ -39,6 +39,7 @@ export class Session {
       const takesOver = event.submitter?.id === "take-over";
       this.#signIn(this.#input.value.trim(), (refusal) => this.#tell(refusal.message), takesOver);
     });
+    signIn.onSignOutElsewhere(() => this.#forget());
     const offer = byId("sign-in", HTMLButtonElement);
     offer.addEventListener("click", () => signIn.goToIssuer().catch((e) => this.#explain(e)));
     persist(signIn.isOffered, new AbortController().signal).then(
@@ -149,22 +150,29 @@ export class Session {
   }
 
   #signOut() {
-    const name = lastName();
     const warning = "Your token has stopped working, so signing out loses the query in the editor.";
     if (this.#rejection && !confirm(warning)) return;
+    this.#forget(signIn.announceSignOut());
+  }
+
+  /** @param {string} [nextPage] */
+  #forget(nextPage) {
+    const name = lastName();
     token.forget();
     signIn.forgetGrant();
     sessionStorage.removeItem(NAME_KEY);
-    this.#leave({ name });
+    this.#leave({ name }, nextPage);
   }
 
   /**
    * A new page leaves nothing behind, not even what Undo would bring back.
    * @param {Parameters<Listener["leaving"]>[0]} heir
+   * @param {string} [nextPage]
    */
-  #leave(heir) {
+  #leave(heir, nextPage) {
     this.#listener.leaving(heir);
-    location.reload();
+    if (nextPage) location.assign(nextPage);
+    else location.reload();
   }
 
   /** @param {string} text */

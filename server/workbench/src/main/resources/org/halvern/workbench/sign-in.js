@@ -8,9 +8,11 @@ const GRANT_KEY = "halvern.grant";
 /** Shared by all tabs, so that the next person is asked who they are in any of them. */
 const SIGNED_OUT_KEY = "halvern.signed-out";
 
+const otherTabs = new BroadcastChannel(SIGNED_OUT_KEY);
+
 const TIMEOUT_MILLIS = 15_000;
 
-/** @typedef {{refreshToken?: string, renewAt: number, shownName?: string}} Grant */
+/** @typedef {{refreshToken?: string, renewAt: number, shownName?: string, signOutUrl?: string}} Grant */
 
 /** Taken as this module loads, so that the rest of the page sees the link that it was left at. */
 const arrival = takeArrival();
@@ -102,18 +104,33 @@ export function renewIfDue() {
 }
 
 async function renew() {
-  const { refreshToken, renewAt = 0 } = grant() ?? {};
+  const { refreshToken, renewAt = 0, signOutUrl } = grant() ?? {};
   if (!refreshToken || Date.now() < renewAt) return undefined;
   const isStillWanted = () => grant()?.refreshToken === refreshToken;
   try {
     const reply = await call("/v1/sign-in/tokens", { refreshToken });
-    return isStillWanted() ? keep({ refreshToken, ...reply }) : undefined;
+    // Only the first reply is sure to have had the ID token, which names the session to end.
+    return isStillWanted() ? keep({ refreshToken, ...reply, signOutUrl }) : undefined;
   } catch (thrown) {
     if (thrown instanceof Refusal && thrown.status < 500 && isStillWanted()) {
       sessionStorage.setItem(GRANT_KEY, JSON.stringify({ ...grant(), refreshToken: undefined }));
     }
     return undefined;
   }
+}
+
+/**
+ * Other tabs, and the issuer's session, would let the next person in as this one.
+ * @returns {string | undefined} where that session ends
+ */
+export function announceSignOut() {
+  if (grant()) otherTabs.postMessage("");
+  return grant()?.signOutUrl;
+}
+
+/** @param {() => void} signOut */
+export function onSignOutElsewhere(signOut) {
+  otherTabs.addEventListener("message", () => grant() && signOut());
 }
 
 export function forgetGrant() {

@@ -120,5 +120,6 @@ export interface Definition {
   name: string;
   version: number;
   who: string;
+  whoName?: string;
   time: string;
 }

@@ -27,6 +27,8 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
   private static final Set<JWSAlgorithm> ALGORITHMS =
       Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC);
 
+  private static final int MAX_SHOWN_NAME_CHARS = 255;
+
   /** Refuses with 401 unless the signature, issuer, audience and times are right. */
   JWTClaimsSet verify(String token) {
     var processor = new DefaultJWTProcessor<SecurityContext>();
@@ -45,6 +47,9 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
       claims = processor.process(token, null);
     } catch (ParseException | BadJOSEException | JOSEException e) {
       throw invalid(String.valueOf(e.getMessage()));
+    } catch (NullPointerException e) {
+      // So the library meets a header that is the JSON value null.
+      throw invalid("it is malformed");
     }
     // The library allows a minute more, and takes a claim that is null as present.
     if (claims.getExpirationTime() == null || !expiry(claims).isAfter(Instant.now())) {
@@ -67,10 +72,25 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
             .toList();
     if (roles.isEmpty()) {
       throw new Refusal(
-          Refusal.Kind.FORBIDDEN, "none of your groups has a role in this network; ask an admin");
+          Refusal.Kind.FORBIDDEN,
+          groups == null
+              ? "your sign-in has no \"groups\" claim, so it gives no role; ask an admin"
+              : "none of your groups has a role in this network; ask an admin");
     }
     return new Principal(
-        name(claims), roles, Optional.of(expiry(claims)), Principal.DEFAULT_REQUESTS_PER_MINUTE);
+        name(claims),
+        roles,
+        Optional.of(expiry(claims)),
+        Principal.DEFAULT_REQUESTS_PER_MINUTE,
+        shownName(claims));
+  }
+
+  private static String shownName(JWTClaimsSet claims) {
+    return Stream.of("name", "preferred_username", "email")
+        .map(claim -> claims.getClaim(claim) instanceof String text ? text.strip() : "")
+        .filter(text -> !text.isEmpty() && text.length() <= MAX_SHOWN_NAME_CHARS)
+        .findFirst()
+        .orElse("");
   }
 
   private static String name(JWTClaimsSet claims) {

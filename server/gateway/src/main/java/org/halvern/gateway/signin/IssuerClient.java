@@ -17,12 +17,15 @@ import com.nimbusds.oauth2.sdk.TokenResponse;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
-import com.nimbusds.oauth2.sdk.token.Tokens;
+import com.nimbusds.openid.connect.sdk.LogoutRequest;
+import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -45,7 +48,8 @@ final class IssuerClient {
 
   private static final int MOST_EXCHANGES = 64;
 
-  private record Endpoints(URI authorization, URI token, JWKSource<SecurityContext> keys) {}
+  private record Endpoints(
+      URI authorization, URI token, Optional<URI> signOut, JWKSource<SecurityContext> keys) {}
 
   final String issuer;
   private final Semaphore exchanges = new Semaphore(MOST_EXCHANGES);
@@ -75,7 +79,18 @@ final class IssuerClient {
     }
   }
 
-  Tokens exchange(String clientId, AuthorizationGrant grant) {
+  /** Where a browser ends the issuer's own session, if the issuer has such a place. */
+  Optional<URI> signOutAddress(String clientId, OIDCTokens given) {
+    return endpoints()
+        .signOut
+        .map(
+            address ->
+                new LogoutRequest(
+                        address, given.getIDToken(), null, new ClientID(clientId), null, null, null)
+                    .toURI());
+  }
+
+  OIDCTokens exchange(String clientId, AuthorizationGrant grant) {
     HTTPRequest request =
         new TokenRequest.Builder(endpoints().token, new ClientID(clientId), grant)
             .build()
@@ -87,9 +102,9 @@ final class IssuerClient {
       throw away();
     }
     try {
-      TokenResponse response = TokenResponse.parse(request.send());
+      TokenResponse response = OIDCTokenResponseParser.parse(request.send());
       if (response.indicatesSuccess()) {
-        return response.toSuccessResponse().getTokens();
+        return response.toSuccessResponse().getTokens().toOIDCTokens();
       }
       ErrorObject error = response.toErrorResponse().getErrorObject();
       throw error.getHTTPStatusCode() >= 500
@@ -128,6 +143,7 @@ final class IssuerClient {
       return new Endpoints(
           authorization,
           token,
+          Optional.ofNullable(found.getEndSessionEndpointURI()).filter(SignInConfig::isProtected),
           JWKSourceBuilder.create(found.getJWKSetURI().toURL(), retriever)
               .rateLimited(SPACING.toMillis())
               .outageTolerant(KEYS_SERVE.toMillis())

@@ -3,7 +3,6 @@ package org.halvern.gateway.signin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
-import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -16,8 +15,8 @@ import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
-import com.nimbusds.oauth2.sdk.token.Tokens;
 import com.nimbusds.openid.connect.sdk.Prompt;
+import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
@@ -29,8 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.halvern.node.auth.Principal;
 import org.halvern.node.config.SignInConfig;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
@@ -85,9 +84,9 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
         Json.readObject(
             request, MAX_BODY_BYTES, List.of("code", "verifier", "redirectUri", "refreshToken"));
     AccessTokens tokens = tokens();
-    Tokens given = tokens.issuer().exchange(tokens.config().clientId(), grant(body));
-    JWTClaimsSet claims = tokens.verify(given.getAccessToken().getValue());
-    Duration life = Duration.between(Instant.now(), tokens.holder(claims).expires().orElseThrow());
+    OIDCTokens given = tokens.issuer().exchange(tokens.config().clientId(), grant(body));
+    Principal holder = tokens.holder(tokens.verify(given.getAccessToken().getValue()));
+    Duration life = Duration.between(Instant.now(), holder.expires().orElseThrow());
     ObjectNode reply =
         Json.MAPPER
             .createObjectNode()
@@ -96,11 +95,13 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
     if (given.getRefreshToken() != null) {
       reply.put("refreshToken", given.getRefreshToken().getValue());
     }
-    Stream.of("name", "preferred_username", "email")
-        .map(claims::getClaim)
-        .filter(String.class::isInstance)
-        .findFirst()
-        .ifPresent(name -> reply.put("shownName", (String) name));
+    if (!holder.shownName().isEmpty()) {
+      reply.put("shownName", holder.shownName());
+    }
+    tokens
+        .issuer()
+        .signOutAddress(tokens.config().clientId(), given)
+        .ifPresent(address -> reply.put("signOutUrl", address.toString()));
     sendSecret(request, reply);
   }
 

@@ -116,7 +116,7 @@ final class DefinitionTable {
 
   private static String searched(Definition one) {
     var id = new SavedDefinition.Id(one.getName(), one.getVersion());
-    return folded(id + " " + one.getWho() + " " + one.getQuery());
+    return folded(String.join(" ", id.toString(), one.getWho(), one.getWhoName(), one.getQuery()));
   }
 
   private static String folded(String text) {

@@ -10,13 +10,23 @@ import org.halvern.model.Refusal;
  *
  * @param name names the holder in the audit trail and for fair sharing; never the token itself
  * @param requestsPerMinute what each node takes from this holder
+ * @param shownName what the issuer calls someone who has signed in, or empty; it is not unique
  */
 public record Principal(
-    String name, List<TokenRole> roles, Optional<Instant> expires, int requestsPerMinute) {
+    String name,
+    List<TokenRole> roles,
+    Optional<Instant> expires,
+    int requestsPerMinute,
+    String shownName) {
   public static final int DEFAULT_REQUESTS_PER_MINUTE = 300_000;
 
   /** Begins the name of someone who has signed in. No token's name has a colon. */
   public static final String PERSON_PREFIX = "oidc:";
+
+  public Principal(
+      String name, List<TokenRole> roles, Optional<Instant> expires, int requestsPerMinute) {
+    this(name, roles, expires, requestsPerMinute, "");
+  }
 
   public static boolean isPerson(String name) {
     return name.matches(PERSON_PREFIX + "[ -~]{1,255}");

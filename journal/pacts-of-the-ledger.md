@@ -60,9 +60,19 @@ No design avoids that. With half of the sites on each side, R and D cannot tell 
 
 ## What still waits for every site
 
-- D and R fail so close together that no entry is committed between, or D hangs and R restarts within about a second.
+- D and R fail so close together that the leader has committed nothing since it noticed. It notices a kill when the socket closes, and a hang after about a second.
 - Both R and U have restarted. They could both be rolled back to a pact that is over. Electing would be safe against one rollback, but would lose what D holds after two, and before this change that was kept.
 - More than half of the sites are silent.
+
+## What the runs showed
+
+All were on a busy machine.
+
+- One trial kills a site of two, kills a ledger node, writes once, and at once kills and restarts another. In 14 of 15 timed runs the next write was acknowledged, 0.05 to 1.4 s after the start command returned. Two of five untimed runs failed too.
+- We first blamed the leader's failed call for coming after the commit, and had it look at the connection instead. That was not the whole cause. In the failure that we traced, the dead process's socket was reset 12 ms *after* the write's last entry was committed, and the second kill followed at once. To the leader the two nodes failed together, and it waited as before.
+- Closing that gap means waiting for the third node at every entry, which is the third option above. We left it.
+- The history checker's seeds 4101 and 4102, with three losses of the ledger each, broke no promise. It has no fault aimed at pacts.
+- With the check of an ended pact taken out, `PactsTest` sees a rolled-back node lead. With rule 2 made a best effort, it sees an answer behind a holder's back. No test reaches "in the same history".
 
 ## Two limits that stay
 

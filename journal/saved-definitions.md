@@ -30,3 +30,17 @@ If a ledger goes back to a backup with `x@1`, the next save would be `x@2`, and 
 - Nothing is saved while the ledger knows that it has lost entries, or has restarted and heard fewer than half of the sites.
 
 What remains: every ledger node is rolled back unseen, and every node that witnessed the save is silent or rolled back too. The manual already says to rebuild after any restore.
+
+## Times
+
+Over HTTP on a busy machine, with three ledger nodes, two empty sites and 500 definitions of 900 codes (20 kB). The clients and the page were not timed.
+
+| Call | Median, most (ms) |
+| --- | --- |
+| Save 20 kB; 1 MB | 58, 219; 403, 450 |
+| List without texts; with them | 33, 100; 249, 396 |
+| Search all texts | 153, 230 |
+| Read 1 MB | 32, 53 |
+| A query of one saved list; of such a list written out | 93, 170; 63, 122 |
+
+A search reads every text, so it will need an index at tens of thousands of definitions.

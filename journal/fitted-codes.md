@@ -5,7 +5,7 @@
 [The profile](where-a-count-goes.md) left two aims: half the bytes of a wide count, and less CPU around the sweeps. Its floor for any code was 0.66 of the bytes.
 Records had fixed codes. A blurred time took its channel's bits, a flag and a Golomb gap, whatever the data. Each record also paid a byte for its size, and some bits for its count.
 
-Figures are of the same rig, for a mean wide count at 18 million patients. Builds ran side by side on a busy machine, where they then agree within about 4%. Every build gave the same counts.
+Figures are of the same rig, for a mean wide count at 18 million patients. Builds ran side by side on a busy machine, where like builds still differed by 4 to 10%. No figure of CPU here comes from a quiet machine. Every build gave the same counts.
 
 ## The code
 
@@ -23,7 +23,7 @@ The second try took 4.4 ns a step in a loop of its own, against 7.5 for the firs
 The cause was the tables. A flat table is read evenly all over, and 60 sites' tables do not stay in the nearest cache. With one table for all sites, the loop's share of `count-years` fell from 13% to 6%.
 In the code that won, half of all steps read one cache line of their context, and three quarters read two. It costs no bytes.
 
-**Decoding still takes twice what it did.** Writing got a little cheaper, and the changes below about pay for the rest. We kept the code, because 43 MB are 50 ms of seven gateways' gigabit links, and the extra decoding is about 20 ms of their 56 cores.
+**Decoding still takes twice what it did.** Writing got a little cheaper, but the gateways pay for the bytes in CPU. We kept the code, because 43 MB are 50 ms of seven gateways' gigabit links, and the extra decoding is about 20 ms of their 56 cores. That is an estimate, and on faster links the trade is a loss.
 A reply of under about 1,000 steps gets no code, and spells each step out. On `WorkTest`'s 80 patients that is up to 6% more bytes than before. An everyday count sends 13.7 MB in place of 15.7.
 
 ## The other changes
@@ -44,6 +44,8 @@ A reply of under about 1,000 steps gets no code, and spells each step out. On `W
 | --- | --- |
 | A small site tries 32 patients in place of 256 (`smaller-trials.patch`) | Trials fell from 7% to 4% at 600,000 patients. But strategies got worse, and the whole gained 2% of CPU for 1.4% more bytes. |
 | Splitting merged entries in one pass for each channel | 1.9% of the profile became 1.6%, in a draft that was not yet right for blurred times |
+| Cells of up to 12 days, not 3 | 141 MB against 139, since more patients were left in doubt |
+| Decoding with no test for the end of the array | No faster |
 | Looking for better strategies, by running each shape in every way on an eighth of the patients | The choice was within a tenth of the fewest bytes in 29 shapes of 40. `three-systems` loses most: 516 MB, where blurred times take 359. |
 
 ## What is left
@@ -56,5 +58,7 @@ The bytes are 0.76 of what they were, and no code can go below 0.66. Going furth
 - *After a lead with a `FIRST`, every site sends its own first again.* That is about 3% of the bytes. Leaving it out is right only if the focus holds every possible first, which a request does not say.
 - *Giving each site only the weeks of its own meetings* would save about 2%.
 
-The merge is no cheaper than it was. It is 28% of a wide count: decoding 12 points, uniting and splitting 6, and lists of fragments 5.
-An everyday count has no part above a tenth. On a real site of about 25,000 patients, a quarter of the CPU was the compiler's, about 30% was matching, and the rest was plans, probes, versions, sockets and timers.
+**The merge is dearer than it was.** In the last run, with the search for chains and dates as keys too, a wide count took 23.3 core-s against 25.8. Round 1 was 6.0 against 7.1, the later rounds 10.3 against 13.1, and the merge 7.0 against 5.7.
+Of the whole profile, decoding is 12%, uniting and splitting 6%, and lists of fragments 5%. The next thing to try is one code for all sites, which the gateway would fit to round 1's trials and send. Sharing one table took a quarter off the merge of `count-years`, but the first site's code cost 15% more bytes there. Two codes might do, one of them for sites that record only dates.
+
+An everyday count gained nothing from the new records and sets: 1.55 core-s against 1.47, or 2.07 against 2.06 with 256 ranges. No part of it is much above a tenth. On a real site of about 25,000 patients, a quarter of the CPU was the compiler's, about 30% was matching, and the rest was plans, probes, versions, sockets and timers.

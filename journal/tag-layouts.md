@@ -168,7 +168,7 @@ A segment without details is 8 bytes longer than before, and otherwise the same.
 ### What went wrong
 
 - `NOT IN` on a value for each row took 330 ns a row, because it decoded each. It is now the negation of a comparison of numbers.
-- Half of a merge's copying was looking each row's visit up by its text. Rows come by series, so the last visit never repeats. With that and a prefetch, a merge went from 3.4 µs a row to about 2.6 on the busy machine.
+- Half of a merge's copying was looking each row's visit up by its text. Rows come by series, so the last visit never repeats. With that and a prefetch, a merge went from 3.4 µs a row to 1.9 on the busy machine.
 - I gave a bitmap to values that one series in 32 has, as before. `table=measurement` fell just short, so every query rebuilt its bitmap from the list. The 32 most common values now get one.
 
 ### The goals that were missed

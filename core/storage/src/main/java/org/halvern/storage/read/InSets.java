@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.halvern.model.Bound;
+import org.halvern.model.Cancellation;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.read.EventFilter.Constant;
 import org.halvern.storage.segment.DetailColumns;
@@ -133,6 +134,7 @@ final class InSets {
     int place = pairs.hashCode() & (verdicts.length - 1);
     Verdict known = verdicts[place];
     if (known == null || !known.pairs.equals(pairs)) {
+      Cancellation.check();
       Map<String, String> tags = texts.tagsIn(pairs);
       if (!context.tags.isEmpty()) {
         tags = new HashMap<>(tags);

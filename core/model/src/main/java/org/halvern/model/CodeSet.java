@@ -1,4 +1,5 @@
 package org.halvern.model;
+import java.util.function.IntConsumer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,7 +24,7 @@ public final class CodeSet extends AbstractSet<String> {
   public static final String ID_STEM = "OMOP:";
   private static final int MOST_DIGITS = 18;
   private static final long ABOVE_IDS = 1_000_000_000_000_000_000L;
-  private static final long NO_ID = -1;
+  public static final long NO_ID = -1;
 
   /** UTF-8 has no such byte. */
   private static final byte[] ABOVE_ALL = {(byte) 0xFF};
@@ -137,7 +138,8 @@ public final class CodeSet extends AbstractSet<String> {
     return merged.size() == size() ? this : adds && merged.size() == other.size() ? other : merged;
   }
 
-  private static long idIn(String code) {
+  /** The n of {@code OMOP:n}, or {@link #NO_ID}. */
+  public static long idIn(String code) {
     int digits = code.length() - ID_STEM.length();
     if (digits < 1
         || digits > MOST_DIGITS
@@ -194,6 +196,10 @@ public final class CodeSet extends AbstractSet<String> {
       }
     }
     return from < to && ids.length > 0 && anyIdIn(stored, qualifier, from, test);
+  }
+
+  public void forEachIn(SortedTexts stored, String qualifier, IntConsumer places) {
+    var _ = anyIn(stored, qualifier, place -> { places.accept(place); return false; });
   }
 
   private boolean anyIdIn(SortedTexts stored, String qualifier, int lowest, IntPredicate test) {

@@ -1,4 +1,9 @@
 package org.halvern.model;
+import com.carrotsearch.hppc.IntArrayList;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +14,9 @@ import java.util.RandomAccess;
 /** Distinct texts in the order of their UTF-8 bytes, with no object per text. Immutable. */
 public final class SortedNames extends AbstractList<String> implements RandomAccess, SortedTexts {
   private final NameList names = new NameList();
+
+  /** A query asks about each set several times, for its plan and its notes. */
+  private final Cache<CodeSet, Map<String, int[]>> placesOfSets = CacheBuilder.newBuilder().weakKeys().softValues().maximumSize(1024).build();
 
   /** The names with these numbers, which {@link #orderOf} gives. */
   public SortedNames(NameList unsorted, int[] order) {
@@ -40,6 +48,16 @@ public final class SortedNames extends AbstractList<String> implements RandomAcc
   @Override
   public int compare(int place, byte[] other) {
     return names.compare(place, other);
+  }
+
+  /** Of the codes after the qualifier. They must not be changed. */
+  public int[] placesOf(CodeSet set, String qualifier) {
+    return placesOfSets.asMap().computeIfAbsent(set, _ -> new ConcurrentHashMap<>(4))
+        .computeIfAbsent(qualifier, _ -> {
+              var places = new IntArrayList();
+              set.forEachIn(this, qualifier, places::add);
+              return places.toArray();
+            });
   }
 
   /** As {@link java.util.Arrays#binarySearch(int[], int)}. */

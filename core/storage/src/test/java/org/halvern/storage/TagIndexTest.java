@@ -1,4 +1,5 @@
 package org.halvern.storage;
+import org.halvern.model.AsWritten;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,7 +35,8 @@ class TagIndexTest {
   private static final int CONCEPTS = 3000;
   private static final int PATIENTS = 300;
   private static final Selector ANY = new Selector.Prefix("");
-  private static final StoreOptions OPTIONS = new StoreOptions(5000, 8000, 8 << 20, false);
+  private static final List<String> TABLES = List.of("measurement", "observation", "t2");
+ private static final StoreOptions OPTIONS = new StoreOptions(5000, 8000, 8 << 20, false);
 
   @TempDir private Path folder;
 
@@ -55,7 +57,7 @@ class TagIndexTest {
               new Measure.Amended(),
               new Measure.StandardConcept(false),
               new Measure.TagNotIn("has_ids", Set.of("yes")),
-              new Measure.TagNotIn("table", Set.of("t0", "t1")))) {
+              new Measure.TagNotIn("table", Set.of("measurement", "observation")), new Measure.TagNotIn("table", AsWritten.TABLES))) {
         ViewCheck.checkSelector(view, events, new Selector.Measured(ANY, measure), data);
       }
       for (int i = 0; i < 36; i++) {
@@ -70,7 +72,7 @@ class TagIndexTest {
   /** Work checks for cancelling at each series, form and row of a tail that it looks at. */
   @Test
   void aConceptSetLooksOnlyAtItsOwnSeries() {
-    Selector set = conceptSet(Set.of(2000, 2001, 2002), "t0");
+    Selector set = conceptSet(Set.of(2000, 2001, 2002), "measurement");
     try (EventStore store = stored(rows(12_000, 0, new SplittableRandom(1)));
         StoreView view = store.view(2, List.of())) {
       var checks = new AtomicInteger();
@@ -125,7 +127,7 @@ class TagIndexTest {
     List<Event> rows = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       int concept = random.nextInt(1 + random.nextInt(CONCEPTS));
-      var tags = new TreeMap<>(Map.of("table", "t" + concept % 3, "column", "standard"));
+      var tags = new TreeMap<>(Map.of("table", TABLES.get(concept % 3), "column", "standard"));
       tags.putAll(Map.of("has_ids", "yes", "standard_id", "OMOP:" + concept));
       tags.put("source_id", "OMOP:" + (concept + random.nextInt(2)));
       tags.put("care_site", String.valueOf(random.nextInt(40)));
@@ -196,7 +198,7 @@ class TagIndexTest {
             .collect(Collectors.toSet());
     String key = data.pick(List.of("standard_id", "source_id", "standard_id#2"));
     if (depth == 0) {
-      return data.random.nextInt(4) == 0 ? ANY : conceptSet(concepts, "t" + data.random.nextInt(3));
+      return data.random.nextInt(4) == 0 ? ANY : conceptSet(concepts, TABLES.get(data.random.nextInt(3)));
     }
     Selector of = selector(data, depth - 1);
     return switch (data.random.nextInt(12)) {

@@ -5,7 +5,7 @@ import { button, byId } from "./dom.js";
 
 /** No query starts so, and nor does a unit such as [U]/L or {cells}/uL. */
 const JSON_START = /^\s*(\[\s*)?\{\s*["}]/;
-const MOST_BYTES = 8 << 20;
+const MOST_BYTES = 32 << 20;
 
 export class Importer {
   #editor;
@@ -111,7 +111,9 @@ export class Importer {
 
   /** @param {File} file */
   async #open(file) {
-    if (file.size > MOST_BYTES) return this.#say(`${file.name} is over the limit of 8 MiB.`, "bad");
+    if (file.size > MOST_BYTES) {
+      return this.#say(`${file.name} is over the limit of 32 MiB.`, "bad");
+    }
     let text;
     try {
       text = new TextDecoder("utf-8", { fatal: true }).decode(await file.arrayBuffer());

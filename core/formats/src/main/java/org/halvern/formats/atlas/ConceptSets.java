@@ -133,6 +133,11 @@ final class ConceptSets {
         isExcluded, false, withMapped ? List.of(line, "MAPPED TO " + selector) : List.of(line));
   }
 
+  /** The field that lists its concepts, for the one that names a set of them. */
+  static String asList(String field) {
+    return field.endsWith("CS") ? field.substring(0, field.length() - 2) : field;
+  }
+
   /** The concepts of a field that lists them or, if its name ends in CS, names a set. */
   Chosen among(Fields holder, String field) {
     return field.endsWith("CS")

@@ -179,7 +179,7 @@ final class Criterion {
       guards.add(Groups.dated(fields, name));
     } else if (name.endsWith("Length")) {
       guards.add(RangeSide.asGuard(fields.part(name, RangeSide::ofWholes), RangeSide::asLength));
-    } else if (name.matches("VisitType(CS)?") && !kind.equals("VisitOccurrence")) {
+    } else if (ConceptSets.asList(name).equals("VisitType") && !kind.equals("VisitOccurrence")) {
       guards.add(
           new TableRows("visit_occurrence").withStandard(sets.among(fields, name), "")
               + " IN THE SAME VISIT");
@@ -187,9 +187,9 @@ final class Criterion {
   }
 
   private void addFilter(String name) {
-    String plain = name.replaceAll("CS$", "");
+    String plain = ConceptSets.asList(name);
     String typeField =
-        (kind.equals("VisitDetail") ? kind : kind.replaceAll("Occurrence|Exposure", "")) + "Type";
+        (kind.equals("VisitDetail") ? kind : kind.replace("Occurrence", "").replace("Exposure", "")) + "Type";
     fields.ignore(typeField + "Exclude");
     if (plain.equals(typeField)) {
       boolean isExcluded = name.equals(typeField) && fields.flag(typeField + "Exclude");

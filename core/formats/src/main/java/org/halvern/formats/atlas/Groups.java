@@ -75,7 +75,7 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
   List<String> ofPerson(Fields fields) {
     List<String> guards = new ArrayList<>();
     for (String name : fields.names()) {
-      String tag = OF_PERSON.get(name.replaceAll("CS$", ""));
+      String tag = OF_PERSON.get(ConceptSets.asList(name));
       if (name.equals("Age") || name.equals("AgeAtStart")) {
         guards.add(
             RangeSide.asGuard(

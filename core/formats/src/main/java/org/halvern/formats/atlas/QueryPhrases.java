@@ -1,4 +1,5 @@
 package org.halvern.formats.atlas;
+import java.util.regex.Pattern;
 
 import static java.util.stream.Collectors.joining;
 
@@ -21,7 +22,9 @@ final class QueryPhrases {
   private static final CharMatcher BREAKS =
       CharMatcher.javaIsoControl().or(CharMatcher.whitespace());
 
-  private QueryPhrases() {}
+  private static final Pattern ONE_WORD = Pattern.compile("\\w+|\"[^\"]*\"");
+
+ private QueryPhrases() {}
 
   static String oneLine(String text) {
     return BREAKS.trimAndCollapseFrom(text, ' ');
@@ -32,7 +35,7 @@ final class QueryPhrases {
   }
 
   static String enclosed(String text) {
-    return text.matches("\\w+|\"[^\"]*\"") ? text : "(" + text + ")";
+    return ONE_WORD.matcher(text).matches() ? text : "(" + text + ")";
   }
 
   /** Spans that overlap as one. */

@@ -80,6 +80,11 @@ final class DerivedSelection implements Timelines.Selection {
   }
 
   @Override
+  public List<Runnable> preparations() {
+    return parts.stream().flatMap(part -> part.stored.preparations().stream()).toList();
+  }
+
+  @Override
   public void markPatients(int from, int to, long[] bits) {
     for (Part part : parts) {
       if (part.keepsStarts() || (!part.derivation.written() && part.derivation.tests().isEmpty())) {

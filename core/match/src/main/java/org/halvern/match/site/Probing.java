@@ -21,7 +21,7 @@ import org.halvern.model.query.Threshold;
 
 /** Answers a request's {@link Probes}. */
 final class Probing {
-  private static final int PROBES_PER_TASK = 512;
+  private static final int PROBES_PER_TASK = 32;
 
   private Probing() {}
 

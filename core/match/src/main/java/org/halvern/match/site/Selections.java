@@ -1,4 +1,8 @@
 package org.halvern.match.site;
+import org.halvern.match.wire.Workers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.List;
 
 import java.util.Collection;
 import java.util.Map;
@@ -53,6 +57,22 @@ final class Selections {
 
   double eventsPerPatient(Collection<Integer> selectors) {
     return selectors.stream().distinct().mapToDouble(this::eventsPerPatient).sum();
+  }
+
+  /** Sizes the concept sets side by side. A plain code takes less than handing it over would. */
+  void estimateSets(Workers workers) {
+    int[] sets = IntStream.range(0, program.selectors().size()).filter(this::isWritten).toArray();
+    workers.run(sets.length, at -> { var _ = eventsPerPatient(sets[at]); });
+  }
+
+  /** Resolves the concept sets among these in all segments at once. A slice spans several. */
+  void prepareSets(Stream<Integer> selectors, Workers workers) {
+    List<Runnable> tasks = selectors.filter(this::isWritten).flatMap(each -> of(each, false).preparations().stream()).toList();
+    workers.run(tasks.size(), task -> tasks.get(task).run());
+  }
+
+  private boolean isWritten(int selector) {
+    return program.selectors().get(selector) instanceof Selector.Written;
   }
 
   /** Whether {@link #eventsPerPatient} may be far too high. */

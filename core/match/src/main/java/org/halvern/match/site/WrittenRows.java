@@ -47,12 +47,16 @@ final class WrittenRows implements Timelines.EventSink, Timelines.Row {
 
   @Override
   public @Nullable End end() {
-    if (endings.size() == MOST_REMEMBERED) {
-      endings.clear();
+    Map<String, String> tags = stored.tags(AsWritten.Ending.TAGS);
+    AsWritten.Ending ending = endings.get(tags);
+    if (ending == null) {
+      if (endings.size() == MOST_REMEMBERED) {
+        endings.clear();
+      }
+      ending = AsWritten.Ending.of(tags);
+      endings.put(tags, ending);
     }
-    return endings
-        .computeIfAbsent(stored.tags(AsWritten.Ending.TAGS), AsWritten.Ending::of)
-        .at(stored);
+    return ending.at(stored);
   }
 
   @Override

@@ -120,7 +120,11 @@ public final class CodeCounts {
       }
       case Selector.Codes set -> {
         if (seen.add(selector)) {
-          set.forEachIn(codes, place -> sink.accept(place, place + 1));
+          for (String qualifier : set.qualifiers()) {
+            for (int place : codes.placesOf(set.set(), qualifier)) {
+              sink.accept(place, place + 1);
+            }
+          }
         }
       }
       case Selector.Under _ -> throw new IllegalArgumentException("UNDER is not expanded");

@@ -65,13 +65,7 @@ public sealed interface Selector {
     }
 
     public void forEachIn(SortedTexts stored, IntConsumer places) {
-      var _ =
-          anyIn(
-              stored,
-              place -> {
-                places.accept(place);
-                return false;
-              });
+      qualifiers.forEach(qualifier -> set.forEachIn(stored, qualifier, places));
     }
 
     /** This builds a text for each. */

@@ -8,7 +8,7 @@ import org.halvern.storage.segment.DetailColumns;
 
 /** Reads a few tags of a segment's rows, and decodes each mix of them once. For one thread. */
 final class ChosenTags {
-  private static final int MOST_REMEMBERED = 1 << 10;
+  private static final int MOST_REMEMBERED = 1 << 12;
 
   final Set<String> names;
   private final DetailColumns details;
@@ -16,10 +16,8 @@ final class ChosenTags {
   private final IntArrayList pairs = new IntArrayList();
   private final Map<IntArrayList, Map<String, String>> known = new HashMap<>();
 
-  /** The form whose pairs come first, and how many numbers they are. */
-  private int form = -1;
-
-  private int ofForm;
+  /** By the templates of a form and a row, where those alone decide. */
+  private final LongObjectHashMap<Map<String, String>> byTemplates = new LongObjectHashMap<>();
 
   ChosenTags(DetailColumns details, Set<String> names) {
     this.details = details;
@@ -28,22 +26,31 @@ final class ChosenTags {
   }
 
   Map<String, String> of(int series, int row) {
-    int next = details.firstForm(series) + details.formOf(row);
-    if (next != form) {
-      form = next;
-      pairs.clear();
-      details.formTags.addPairs(form, keys, pairs);
-      ofForm = pairs.size();
+    int form = details.firstForm(series) + details.formOf(row);
+    long templates = templateOf(details.formTags, form) << Integer.SIZE | templateOf(details.rowTags, row);
+    Map<String, String> tags = byTemplates.get(templates);
+    if (tags != null) {
+      return tags;
     }
-    pairs.elementsCount = ofForm;
-    details.rowTags.addPairs(row, keys, pairs);
-    Map<String, String> tags = known.get(pairs);
+    if (known.size() + byTemplates.size() >= MOST_REMEMBERED) {
+      known.clear();
+      byTemplates.clear();
+    }
+    pairs.clear();
+    boolean formShares = details.formTags.addPairs(form, keys, pairs);
+    boolean rowShares = details.rowTags.addPairs(row, keys, pairs);
+    tags = known.get(pairs);
     if (tags == null) {
       tags = details.texts.tagsIn(pairs);
-      if (known.size() < MOST_REMEMBERED) {
-        known.put(pairs.clone(), tags);
-      }
+      known.put(pairs.clone(), tags);
+    }
+    if (formShares && rowShares) {
+      byTemplates.put(templates, tags);
     }
     return tags;
+  }
+
+  private static long templateOf(TagLists lists, int item) {
+    return lists.isEmpty() ? 0 : lists.templateOfItem.get(item);
   }
 }

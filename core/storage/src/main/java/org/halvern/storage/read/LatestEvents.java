@@ -45,8 +45,7 @@ public final class LatestEvents {
     }
     for (TailView tail : layers.tails) {
       if (tail.layer().tail().latestTime() > latest[0]) {
-        tail.forEachAccepted(
-            EVERY_CODE,
+        tail.forEachLive(CodeRange.EVERY_CODE,
             row -> latest[0] = Math.max(latest[0], row.time() < until ? row.time() : -FOREVER));
       }
     }

@@ -1,4 +1,13 @@
 package org.halvern.storage.read;
+import org.halvern.model.query.Measure;
+import org.halvern.model.AsWritten;
+import org.halvern.model.NewerTags;
+import org.halvern.storage.state.TailConcepts;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import java.util.Arrays;
+import java.util.BitSet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -33,6 +42,57 @@ public record TailView(Layer layer, Visibility visibility) {
   }
 
   void forEachAccepted(CodeFilter selector, Consumer<Content> action) {
+    BitSet some = candidates(selector);
+    if (some == null) {
+      forEachByCode(selector, action);
+      return;
+    }
+    some.stream()
+        .mapToObj(layer.tail()::row)
+        .filter(this::isLive)
+        .forEach(row -> offer(row, selector.filterOf(row.code()), action));
+  }
+
+  /** The rows that may pass, or null if their concepts do not tell. */
+  private @Nullable BitSet candidates(CodeFilter selector) {
+    var union = new BitSet();
+    for (EventFilter filter : Iterables.concat(Arrays.asList(selector.distinct), Lists.transform(selector.sets, FilteredSet::filter))) {
+      Cancellation.check();
+      BitSet some = candidates(filter);
+      if (some == null) {
+        return null;
+      }
+      union.or(some);
+    }
+    return union;
+  }
+
+  private @Nullable BitSet candidates(EventFilter filter) {
+    TailConcepts concepts = layer.tail().concepts;
+    return switch (filter) {
+      case EventFilter.Both(var a, var b) -> {
+        BitSet outer = candidates(b);
+        yield outer != null ? outer : candidates(a);
+      }
+      case EventFilter.Either(var a, var b) -> {
+        BitSet left = candidates(a);
+        BitSet right = left == null ? null : candidates(b);
+        if (left != null && right != null) {
+          right.or(left);
+        }
+        yield right;
+      }
+      case EventFilter.Tagged tagged when tagged.key.equals(NewerTags.STANDARD_ID) || tagged.key.equals(NewerTags.SOURCE_ID) ->
+          concepts.mayHave(tagged.ids, tagged.key.equals(NewerTags.STANDARD_ID), layer.rows());
+      case EventFilter.Measured(Measure.TagNotIn(String key, var values))
+          when (key.equals(NewerTags.HAS_IDS) && values.contains(NewerTags.YES)) || (key.equals(AsWritten.TABLE) && values.containsAll(AsWritten.TABLES)) ->
+          concepts.unusualAmong(layer.rows());
+      case EventFilter.Measured(Measure.Amended _) -> concepts.unusualAmong(layer.rows());
+      default -> null;
+    };
+  }
+
+  private void forEachByCode(CodeFilter selector, Consumer<Content> action) {
     Set<String> ofSets = new TreeSet<>();
     selector.sets.forEach(set -> addCodesOf(set.codes(), ofSets));
     for (String code : ofSets) {

@@ -58,9 +58,9 @@ public final class Tail extends RowSource {
       this.texts = texts;
     }
 
-    public String code() {
-      return bare.code();
-    }
+    public String code() { return bare.code(); }
+
+ public long time() { return bare.time(); }
 
     /**
      * Its {@link ConceptTags#valuesIn}. They are kept, and take less than packing the row saved.
@@ -78,6 +78,8 @@ public final class Tail extends RowSource {
       return texts == null ? bare : bare.with(texts.addedTo(bare.details()));
     }
   }
+
+  public final TailConcepts concepts = new TailConcepts(this);
 
   private final NavigableMap<byte[], Row> newestOfCode =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);

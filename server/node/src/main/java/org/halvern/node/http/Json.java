@@ -58,7 +58,11 @@ public final class Json {
           "VALID_START_DATE",
           "VOCABULARY_ID");
 
-  private static final int LONGEST_TEXT = 8 << 20;
+  /** In characters. */
+ public static final int LONGEST_TEXT = 8 << 20;
+
+ /** Some fifteen for each concept. */
+ private static final int MOST_TOKENS_KEPT = 800_000;
 
   /** Objects of one key each take the most. */
   private static final int HEAP_PER_TOKEN = 96;
@@ -131,7 +135,8 @@ public final class Json {
 
           @Override
           public @Nullable JsonToken nextToken() throws IOException {
-            if (++tokens % TOKENS_A_CHARGE == 0) {
+            if (tokens == MOST_TOKENS_KEPT) { throw new StreamConstraintsException("too many tokens"); }
+ if (++tokens % TOKENS_A_CHARGE == 0) {
               charge.accept((long) TOKENS_A_CHARGE * HEAP_PER_TOKEN);
             }
             JsonToken token = delegate.nextToken();

@@ -357,10 +357,7 @@ final class Analyzer {
 
   private Events codes(AtomContext atom) {
     Events codes = roles.selector(atom(atom), atom, "follow IN");
-    if (!codes.selector().equals(new Selector.Prefix(""))
-        && Selectors.has(
-            codes.selector(),
-            part -> part instanceof Selector.Prefix || part instanceof Selector.Filtered)) {
+    if (!codes.selector().equals(new Selector.Prefix("")) && !shared.sets().isSet(codes.selector())) {
       throw QueryTokens.error(
           atom.getStart(),
           "IN takes whole codes, with OR, EXCEPT and UNDER. Leave out prefixes and filters.");

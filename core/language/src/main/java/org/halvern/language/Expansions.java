@@ -86,8 +86,8 @@ final class Expansions {
       if (sets.isSet(selector) && !WrittenSets.isItem(selector) && !seen.add(selector)) {
         continue;
       }
-      if (sets.isSet(selector)) {
-        addAll(List.of(selector));
+      // A store unpacks the sets beside an EXCEPT of events.
+ if (sets.isSet(selector) || selector instanceof Selector.Except) { addAll(List.of(selector));
       } else if (selector instanceof Selector.AnyOf) {
         addEachSetOnce(Selectors.childrenOf(selector), sets, seen);
       } else {

@@ -1,4 +1,10 @@
 package org.halvern.match;
+import org.halvern.model.query.Probes;
+import org.halvern.model.query.TimeScale;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Selector;
+import org.halvern.model.CodeSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -178,5 +184,24 @@ class WireTest {
         TinyDomain.parse(new QueryGenerator(seed).next()),
         seed % 2 == 0,
         List.of(Planner.Output.values()).get(Math.floorMod(seed, 3)));
+  }
+
+@Test
+  void aPackedSetTravelsOnceAndWeighsMoreOnlyWhereItIsUnpacked() {
+    var ids = new CodeSet.Builder();
+    LongStream.range(0, 100_000).forEach(ids::addConcept);
+    CodeSet set = ids.build();
+    List<String> qualifiers = IntStream.range(0, 200).mapToObj(String::valueOf).toList();
+    Selector both = new Selector.Tagged(new Selector.Codes(set, qualifiers), "standard_id", set);
+    Slice bytes = bytesOfPlanFor(both);
+    assertThat(bytes.size()).isLessThan(110_000);
+    assertThat(PreparedPlan.read(bytes).program().selectors().contains(both)).isTrue();
+    assertThatThrownBy(() -> PreparedPlan.read(bytesOfPlanFor(new Selector.Except(both, new Selector.Code("A")))))
+        .hasMessageContaining("too many codes");
+  }
+
+  private static Slice bytesOfPlanFor(Selector selector) {
+    List<Cohort> stages = List.of(new Cohort.Matching(new Pattern.Each(selector)));
+    return PreparedPlan.of(Planner.plan(stages, TimeScale.BY_DAY, Planner.Output.NONE, Probes.NONE, _ -> 1)).bytes;
   }
 }

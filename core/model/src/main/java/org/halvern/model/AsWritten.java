@@ -189,7 +189,7 @@ public final class AsWritten {
       if (always != null) {
         return always;
       }
-      End stored = row.end();
+      End stored = keepsOwn || orElse != null ? row.end() : null;
       if (stored == null && orElse != null) {
         return orElse;
       }

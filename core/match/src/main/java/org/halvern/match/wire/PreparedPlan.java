@@ -1,4 +1,7 @@
 package org.halvern.match.wire;
+import org.halvern.model.query.Selectors;
+import org.halvern.model.query.Selector;
+import java.util.stream.Stream;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
@@ -21,6 +24,7 @@ import org.halvern.model.Refusal;
 /** A plan with its bytes, and what is worked out from it once. Safe for many threads. */
 public final class PreparedPlan {
   private static final int DEFLATE_FROM_BYTES = 2048;
+ private static final int BYTES_PER_LISTED_CODE = 12;
 
   /** Its codes take over twenty times their bytes of the heap, once a store has resolved them. */
   public static final int MOST_RECORD_BYTES =
@@ -75,21 +79,36 @@ public final class PreparedPlan {
     try (InputStream in = recordsIn(bytes)) {
       byte[] records = in.readNBytes(MOST_RECORD_BYTES + 1);
       Slice sets = bytes.reader().readSized();
-      if (records.length + sets.size() > MOST_RECORD_BYTES) {
-        throw new Refusal(
-            ErrorCode.TOO_COSTLY,
-            "the query comes to too many codes for a node's heap of %,d MB, once UNDER is expanded. Narrow it, or give the replicas and gateways more heap"
-                .formatted(Runtime.getRuntime().maxMemory() >> 20));
-      }
+      checkFits(records.length + sets.size());
       Plan plan = RecordCodec.decode(Slice.of(records).reader(), sets.reader(), Plan.class);
       plan.program().checkOrder();
-      return new PreparedPlan(plan, Slice.of(bytes.toArray()), records.length + sets.size());
+      long all = records.length + sets.size() + (sets.size() == 0 ? 0 : unpackedBytes(plan));
+ checkFits(all);
+ return new PreparedPlan(plan, Slice.of(bytes.toArray()), (int) all);
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }
   }
 
-  /** The {@link #recordBytes} that reading it would give, as far as that is allowed. */
+  private static void checkFits(long recordBytes) {
+    if (recordBytes > MOST_RECORD_BYTES) {
+      throw new Refusal(
+          ErrorCode.TOO_COSTLY,
+          "the query comes to too many codes for a node's heap of %,d MB, once UNDER is expanded. Narrow it, or give the replicas and gateways more heap"
+              .formatted(Runtime.getRuntime().maxMemory() >> 20));
+    }
+  }
+
+  /** A store unpacks the sets beside an EXCEPT, so those weigh as lists of codes do. */
+  private static long unpackedBytes(Plan plan) {
+    List<Selector> roots = Stream.of(plan.program().selectors(), plan.probes().events(), plan.probes().units()).flatMap(List::stream).toList();
+    List<Selector> excepts = Selectors.partsOf(roots).stream().filter(Selector.Except.class::isInstance).toList();
+    return BYTES_PER_LISTED_CODE * Selectors.partsOf(excepts).stream()
+        .mapToLong(part -> part instanceof Selector.Codes codes ? (long) codes.set().size() * codes.qualifiers().size() : 0)
+        .sum();
+  }
+
+  /** About the {@link #recordBytes} that reading it would give, as far as that is allowed. */
   public static long recordBytesIn(Slice bytes) {
     try (InputStream in = recordsIn(bytes)) {
       return Math.min(

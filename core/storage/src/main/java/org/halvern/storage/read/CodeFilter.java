@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class CodeFilter {
   private static final AtomicLong SERIALS = new AtomicLong();
 
-  /** Each code that is found is looked for in every set, so further ones become ranges. */
-  private static final int MOST_SETS = 512;
+  
 
   /** A set by itself of up to so many codes is found faster by their hashes. */
   private static final int FEW_CODES = 8;
+
+ private static final int MOST_UNITED = 256;
 
   /** Stands for this object in cache keys, which must not keep it alive. */
   public final long serial = SERIALS.incrementAndGet();
@@ -111,12 +112,18 @@ public final class CodeFilter {
   /** What an event with this code must pass. */
   EventFilter filterOf(String code) {
     EventFilter filter = filterOf(code.getBytes(UTF_8));
-    for (FilteredSet set : sets) {
-      if (set.codes().has(code)) {
-        filter = united.computeIfAbsent(EventFilter.either(filter, set.filter()), both -> both);
-      }
+    EventFilter ofSets = sets.isEmpty() ? EventFilter.Constant.NONE : filterOf(code, sets);
+    if (united.size() > MOST_UNITED) { united.clear(); }
+ return ofSets == EventFilter.Constant.NONE ? filter : united.computeIfAbsent(EventFilter.either(filter, ofSets), both -> both);
+  }
+
+  /** By halves, so that thousands of sets give a shallow filter. */
+  private static EventFilter filterOf(String code, List<FilteredSet> sets) {
+    int half = sets.size() / 2;
+    if (half == 0) {
+      return sets.getFirst().codes().has(code) ? sets.getFirst().filter() : EventFilter.Constant.NONE;
     }
-    return filter;
+    return EventFilter.either(filterOf(code, sets.subList(0, half)), filterOf(code, sets.subList(half, sets.size())));
   }
 
   /** The same by the ranges alone. */
@@ -143,7 +150,7 @@ public final class CodeFilter {
     return switch (selector) {
       case Selector.Named code -> FilteredRanges.of(List.of(code));
       case Selector.Codes codes -> {
-        if (sets == null || sets.size() == MOST_SETS) {
+        if (sets == null) {
           yield lists.rangesOf(codes.texts().<Selector.Named>map(Selector.Code::new).toList());
         }
         sets.add(new FilteredSet(codes, EventFilter.Constant.ALL));

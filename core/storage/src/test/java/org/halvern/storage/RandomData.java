@@ -1,4 +1,5 @@
 package org.halvern.storage;
+import org.halvern.model.CodeSet;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
@@ -255,9 +256,12 @@ final class RandomData {
     return switch (depth == 0 ? 0 : random.nextInt(10)) {
       case 0 -> named();
       case 1 -> new Selector.AnyOf(Stream.generate(() -> selector(depth - 1)).limit(3).toList());
-      case 2 ->
-          new Selector.AnyOf(
-              Stream.<Selector>generate(() -> new Selector.Code(code(random))).limit(60).toList());
+      case 2 -> {
+        List<String> codes = Stream.generate(() -> code(random)).limit(60).toList();
+        yield codes.hashCode() % 2 == 0
+            ? new Selector.Codes(CodeSet.of(codes), List.of(""))
+            : new Selector.AnyOf(codes.stream().<Selector>map(Selector.Code::new).toList());
+      }
       case 3 -> new Selector.Except(selector(depth - 1), selector(depth - 1));
       case 4 ->
           new Selector.Dated(selector(depth - 1), time(random), time(random), random.nextBoolean());

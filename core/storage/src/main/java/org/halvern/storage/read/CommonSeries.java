@@ -1,4 +1,6 @@
 package org.halvern.storage.read;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Collections;
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -85,6 +87,12 @@ public record CommonSeries(VersionLayers layers, CodeFilter selector, Threshold 
   }
 
   private Iterator<Part> partsOf(TailView tail, boolean byUnit) {
+    if (!selector.sets.isEmpty()) {
+      return Iterators.concat(
+          Iterators.transform(
+              tail.layer().tail().codesIn(CodeRange.EVERY_CODE),
+              code -> partsOf(tail, code, selector.filterOf(new String(code, UTF_8)), byUnit)));
+    }
     return Iterators.concat(
         IntStream.range(0, selector.ranges.length)
             .mapToObj(
@@ -97,7 +105,8 @@ public record CommonSeries(VersionLayers layers, CodeFilter selector, Threshold 
   }
 
   private Iterator<Part> partsOf(TailView tail, byte[] code, EventFilter filter, boolean byUnit) {
-    Map<CodeListing.Key, Set<Integer>> holders = new TreeMap<>();
+    if (filter == EventFilter.Constant.NONE) { return Collections.emptyIterator(); }
+ Map<CodeListing.Key, Set<Integer>> holders = new TreeMap<>();
     tail.forEachLive(
         new CodeRange(code, Arrays.copyOf(code, code.length + 1)),
         row -> {

@@ -161,10 +161,6 @@ class AtlasRulesTest {
   /** Larger than the library's definitions of pregnancy, and than any set that ATLAS opens. */
   @Test
   void aHundredEntriesWithThirteenCriteriaEachAndAHugeSet() throws IOException {
-    String criterion =
-        "{'Criteria': {'Measurement': {'CodesetId': 2}}, 'Occurrence': {'Type': 2, 'Count': 1}, 'StartWindow': {'Start': {'Days': %1$d, 'Coeff': 1}, 'End': {'Days': %1$d, 'Coeff': 1}}}";
-    String entry =
-        "{'ConditionOccurrence': {'CodesetId': 1, 'CorrelatedCriteria': {'Type': 'ANY', 'CriteriaList': [%s]}}}";
     String item =
         "{'concept': {'CONCEPT_ID': %d, 'CONCEPT_NAME': '%s', 'CONCEPT_CODE': '', 'DOMAIN_ID': '', 'VOCABULARY_ID': '', 'INVALID_REASON': 'V', 'STANDARD_CONCEPT': 'S'}, 'isExcluded': false}";
     String json =
@@ -172,11 +168,7 @@ class AtlasRulesTest {
             .formatted(
                 item.formatted(1, ""),
                 listOf(20_000, _ -> item.formatted(20, "long name ".repeat(12))),
-                listOf(
-                    100,
-                    at ->
-                        entry.formatted(
-                            listOf(13, day -> criterion.formatted(1308 - 13 * at - day)))));
+                listOf(100, at -> entryWith(listOf(13, day -> testAfter(1308 - 13 * at - day)))));
     Path definition = Files.writeString(folder.resolve("huge.json"), json.replace('\'', '"'));
     // Only the very last criterion, of 9 days, finds a test.
     assertThat(rows("--format", "omop", "--timeout-ms", "600000", "--atlas", definition))
@@ -185,5 +177,15 @@ class AtlasRulesTest {
 
   private static String listOf(int size, IntFunction<String> item) {
     return IntStream.range(0, size).mapToObj(item).collect(Collectors.joining(","));
+  }
+
+  private static String entryWith(String criteria) {
+    return "{'ConditionOccurrence': {'CodesetId': 1, 'CorrelatedCriteria': {'Type': 'ANY', 'CriteriaList': [%s]}}}"
+        .formatted(criteria);
+  }
+
+  private static String testAfter(int days) {
+    return "{'Criteria': {'Measurement': {'CodesetId': 2}}, 'Occurrence': {'Type': 2, 'Count': 1}, 'StartWindow': {'Start': {'Days': %1$d, 'Coeff': 1}, 'End': {'Days': %1$d, 'Coeff': 1}}}"
+        .formatted(days);
   }
 }

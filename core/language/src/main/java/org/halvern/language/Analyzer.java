@@ -357,7 +357,8 @@ final class Analyzer {
 
   private Events codes(AtomContext atom) {
     Events codes = roles.selector(atom(atom), atom, "follow IN");
-    if (!codes.selector().equals(new Selector.Prefix("")) && !shared.sets().isSet(codes.selector())) {
+    if (!codes.selector().equals(new Selector.Prefix(""))
+        && !shared.sets().isSet(codes.selector())) {
       throw QueryTokens.error(
           atom.getStart(),
           "IN takes whole codes, with OR, EXCEPT and UNDER. Leave out prefixes and filters.");

@@ -87,7 +87,8 @@ final class Expansions {
         continue;
       }
       // A store unpacks the sets beside an EXCEPT of events.
- if (sets.isSet(selector) || selector instanceof Selector.Except) { addAll(List.of(selector));
+      if (sets.isSet(selector) || selector instanceof Selector.Except) {
+        addAll(List.of(selector));
       } else if (selector instanceof Selector.AnyOf) {
         addEachSetOnce(Selectors.childrenOf(selector), sets, seen);
       } else {

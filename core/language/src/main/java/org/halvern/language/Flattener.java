@@ -43,8 +43,8 @@ final class Flattener {
   private final WrittenTags tags;
   private final WrittenSets sets;
 
- /** A huge query is not searched to its end. */
- private long valuesNoted;
+  /** A huge query is not searched to its end. */
+  private long valuesNoted;
 
   Flattener(@Nullable Vocabulary vocabulary, boolean asWritten, Rules rules) {
     this.rules = rules;
@@ -161,7 +161,9 @@ final class Flattener {
   }
 
   private void noteValues(Selector set, String key, Selector of) {
- if (++valuesNoted > 2L * Limits.CODES) { return; }
+    if (++valuesNoted > 2L * Limits.CODES) {
+      return;
+    }
     switch (set) {
       case Selector.AnyOf any -> any.branches().forEach(each -> noteValues(each, key, of));
       case Selector.Except except -> noteValues(except.accepted(), key, of);

@@ -1,12 +1,12 @@
 package org.halvern.language;
-import com.google.common.collect.Sets;
-import java.util.Set;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -180,11 +180,13 @@ class LimitsTest {
     return WordingTest.refusal(() -> ParsedQuery.parse(text));
   }
 
-@Test
+  @Test
   void asWrittenASetCountsOnceAndIsOneObjectInEveryUse() {
     List<String> many = IntStream.range(0, 300_000).mapToObj(i -> "OMOP:" + i).toList();
     String uses = list(50, "(s WITH \"table=t%d\" WHERE \"standard_id\" IN s)"::formatted);
-    ParsedQuery parsed = ParsedQuery.parse("AS WRITTEN; DEFINE s = UNDER \"A\" OR " + codes(20_000) + ";" + uses).expand(_ -> many);
+    ParsedQuery parsed =
+        ParsedQuery.parse("AS WRITTEN; DEFINE s = UNDER \"A\" OR " + codes(20_000) + ";" + uses)
+            .expand(_ -> many);
     Set<Set<String>> sets = Sets.newIdentityHashSet();
     for (Selector part : Selectors.partsOf(parsed.query().cohort())) {
       if (part instanceof Selector.Codes codes) {
@@ -194,7 +196,9 @@ class LimitsTest {
       }
     }
     assertThat(sets.stream().map(Set::size)).containsExactly(320_001);
-    ParsedQuery copies = ParsedQuery.parse("AS WRITTEN; DEFINE s = UNDER \"A\";" + list(4, "((s OR \"B%d\") > 1)"::formatted));
+    ParsedQuery copies =
+        ParsedQuery.parse(
+            "AS WRITTEN; DEFINE s = UNDER \"A\";" + list(4, "((s OR \"B%d\") > 1)"::formatted));
     assertThatThrownBy(() -> copies.expand(_ -> many)).hasMessageContaining("1,000,000 codes");
   }
 }

@@ -1,10 +1,4 @@
 package org.halvern.match;
-import org.halvern.model.query.Probes;
-import org.halvern.model.query.TimeScale;
-import org.halvern.model.query.Pattern;
-import org.halvern.model.query.Cohort;
-import org.halvern.model.query.Selector;
-import org.halvern.model.CodeSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,8 +23,14 @@ import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.Slice;
+import org.halvern.model.CodeSet;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Probes;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.TimeScale;
 import org.halvern.testkit.Fuzzer;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
@@ -186,7 +186,7 @@ class WireTest {
         List.of(Planner.Output.values()).get(Math.floorMod(seed, 3)));
   }
 
-@Test
+  @Test
   void aPackedSetTravelsOnceAndWeighsMoreOnlyWhereItIsUnpacked() {
     var ids = new CodeSet.Builder();
     LongStream.range(0, 100_000).forEach(ids::addConcept);
@@ -196,12 +196,17 @@ class WireTest {
     Slice bytes = bytesOfPlanFor(both);
     assertThat(bytes.size()).isLessThan(110_000);
     assertThat(PreparedPlan.read(bytes).program().selectors().contains(both)).isTrue();
-    assertThatThrownBy(() -> PreparedPlan.read(bytesOfPlanFor(new Selector.Except(both, new Selector.Code("A")))))
+    assertThatThrownBy(
+            () ->
+                PreparedPlan.read(
+                    bytesOfPlanFor(new Selector.Except(both, new Selector.Code("A")))))
         .hasMessageContaining("too many codes");
   }
 
   private static Slice bytesOfPlanFor(Selector selector) {
     List<Cohort> stages = List.of(new Cohort.Matching(new Pattern.Each(selector)));
-    return PreparedPlan.of(Planner.plan(stages, TimeScale.BY_DAY, Planner.Output.NONE, Probes.NONE, _ -> 1)).bytes;
+    return PreparedPlan.of(
+            Planner.plan(stages, TimeScale.BY_DAY, Planner.Output.NONE, Probes.NONE, _ -> 1))
+        .bytes;
   }
 }

@@ -1,5 +1,4 @@
 package org.halvern.model;
-import java.util.function.IntConsumer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -199,7 +199,14 @@ public final class CodeSet extends AbstractSet<String> {
   }
 
   public void forEachIn(SortedTexts stored, String qualifier, IntConsumer places) {
-    var _ = anyIn(stored, qualifier, place -> { places.accept(place); return false; });
+    var _ =
+        anyIn(
+            stored,
+            qualifier,
+            place -> {
+              places.accept(place);
+              return false;
+            });
   }
 
   private boolean anyIdIn(SortedTexts stored, String qualifier, int lowest, IntPredicate test) {

@@ -1,22 +1,23 @@
 package org.halvern.model;
-import com.carrotsearch.hppc.IntArrayList;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.sorting.IndirectSort;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.util.AbstractList;
+import java.util.Map;
 import java.util.RandomAccess;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Distinct texts in the order of their UTF-8 bytes, with no object per text. Immutable. */
 public final class SortedNames extends AbstractList<String> implements RandomAccess, SortedTexts {
   private final NameList names = new NameList();
 
   /** A query asks about each set several times, for its plan and its notes. */
-  private final Cache<CodeSet, Map<String, int[]>> placesOfSets = CacheBuilder.newBuilder().weakKeys().softValues().maximumSize(1024).build();
+  private final Cache<CodeSet, Map<String, int[]>> placesOfSets =
+      CacheBuilder.newBuilder().weakKeys().softValues().maximumSize(1024).build();
 
   /** The names with these numbers, which {@link #orderOf} gives. */
   public SortedNames(NameList unsorted, int[] order) {
@@ -52,8 +53,12 @@ public final class SortedNames extends AbstractList<String> implements RandomAcc
 
   /** Of the codes after the qualifier. They must not be changed. */
   public int[] placesOf(CodeSet set, String qualifier) {
-    return placesOfSets.asMap().computeIfAbsent(set, _ -> new ConcurrentHashMap<>(4))
-        .computeIfAbsent(qualifier, _ -> {
+    return placesOfSets
+        .asMap()
+        .computeIfAbsent(set, _ -> new ConcurrentHashMap<>(4))
+        .computeIfAbsent(
+            qualifier,
+            _ -> {
               var places = new IntArrayList();
               set.forEachIn(this, qualifier, places::add);
               return places.toArray();

@@ -1,5 +1,4 @@
 package org.halvern.storage;
-import org.halvern.model.CodeSet;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.Bound;
+import org.halvern.model.CodeSet;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;

@@ -1,5 +1,4 @@
 package org.halvern.storage;
-import org.halvern.model.AsWritten;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Cancellation;
 import org.halvern.model.CodeSet;
 import org.halvern.model.Details;
@@ -36,7 +36,7 @@ class TagIndexTest {
   private static final int PATIENTS = 300;
   private static final Selector ANY = new Selector.Prefix("");
   private static final List<String> TABLES = List.of("measurement", "observation", "t2");
- private static final StoreOptions OPTIONS = new StoreOptions(5000, 8000, 8 << 20, false);
+  private static final StoreOptions OPTIONS = new StoreOptions(5000, 8000, 8 << 20, false);
 
   @TempDir private Path folder;
 
@@ -57,7 +57,8 @@ class TagIndexTest {
               new Measure.Amended(),
               new Measure.StandardConcept(false),
               new Measure.TagNotIn("has_ids", Set.of("yes")),
-              new Measure.TagNotIn("table", Set.of("measurement", "observation")), new Measure.TagNotIn("table", AsWritten.TABLES))) {
+              new Measure.TagNotIn("table", Set.of("measurement", "observation")),
+              new Measure.TagNotIn("table", AsWritten.TABLES))) {
         ViewCheck.checkSelector(view, events, new Selector.Measured(ANY, measure), data);
       }
       for (int i = 0; i < 36; i++) {
@@ -198,7 +199,9 @@ class TagIndexTest {
             .collect(Collectors.toSet());
     String key = data.pick(List.of("standard_id", "source_id", "standard_id#2"));
     if (depth == 0) {
-      return data.random.nextInt(4) == 0 ? ANY : conceptSet(concepts, TABLES.get(data.random.nextInt(3)));
+      return data.random.nextInt(4) == 0
+          ? ANY
+          : conceptSet(concepts, TABLES.get(data.random.nextInt(3)));
     }
     Selector of = selector(data, depth - 1);
     return switch (data.random.nextInt(12)) {

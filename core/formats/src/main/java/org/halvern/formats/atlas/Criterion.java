@@ -189,7 +189,8 @@ final class Criterion {
   private void addFilter(String name) {
     String plain = ConceptSets.asList(name);
     String typeField =
-        (kind.equals("VisitDetail") ? kind : kind.replace("Occurrence", "").replace("Exposure", "")) + "Type";
+        (kind.equals("VisitDetail") ? kind : kind.replace("Occurrence", "").replace("Exposure", ""))
+            + "Type";
     fields.ignore(typeField + "Exclude");
     if (plain.equals(typeField)) {
       boolean isExcluded = name.equals(typeField) && fields.flag(typeField + "Exclude");

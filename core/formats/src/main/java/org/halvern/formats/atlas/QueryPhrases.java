@@ -1,10 +1,10 @@
 package org.halvern.formats.atlas;
-import java.util.regex.Pattern;
 
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.halvern.model.query.Selectors;
 
 /** Pieces of a query's text. */
@@ -24,7 +24,7 @@ final class QueryPhrases {
 
   private static final Pattern ONE_WORD = Pattern.compile("\\w+|\"[^\"]*\"");
 
- private QueryPhrases() {}
+  private QueryPhrases() {}
 
   static String oneLine(String text) {
     return BREAKS.trimAndCollapseFrom(text, ' ');

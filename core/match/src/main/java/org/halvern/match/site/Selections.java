@@ -1,15 +1,15 @@
 package org.halvern.match.site;
-import org.halvern.match.wire.Workers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.List;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.match.plan.Births;
 import org.halvern.match.plan.Program;
+import org.halvern.match.wire.Workers;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
@@ -62,12 +62,20 @@ final class Selections {
   /** Sizes the concept sets side by side. A plain code takes less than handing it over would. */
   void estimateSets(Workers workers) {
     int[] sets = IntStream.range(0, program.selectors().size()).filter(this::isWritten).toArray();
-    workers.run(sets.length, at -> { var _ = eventsPerPatient(sets[at]); });
+    workers.run(
+        sets.length,
+        at -> {
+          var _ = eventsPerPatient(sets[at]);
+        });
   }
 
   /** Resolves the concept sets among these in all segments at once. A slice spans several. */
   void prepareSets(Stream<Integer> selectors, Workers workers) {
-    List<Runnable> tasks = selectors.filter(this::isWritten).flatMap(each -> of(each, false).preparations().stream()).toList();
+    List<Runnable> tasks =
+        selectors
+            .filter(this::isWritten)
+            .flatMap(each -> of(each, false).preparations().stream())
+            .toList();
     workers.run(tasks.size(), task -> tasks.get(task).run());
   }
 

@@ -1,7 +1,4 @@
 package org.halvern.match.wire;
-import org.halvern.model.query.Selectors;
-import org.halvern.model.query.Selector;
-import java.util.stream.Stream;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
@@ -13,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.halvern.match.plan.Plan;
@@ -20,11 +18,13 @@ import org.halvern.match.plan.Program;
 import org.halvern.match.plan.Unit;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 
 /** A plan with its bytes, and what is worked out from it once. Safe for many threads. */
 public final class PreparedPlan {
   private static final int DEFLATE_FROM_BYTES = 2048;
- private static final int BYTES_PER_LISTED_CODE = 12;
+  private static final int BYTES_PER_LISTED_CODE = 12;
 
   /** Its codes take over twenty times their bytes of the heap, once a store has resolved them. */
   public static final int MOST_RECORD_BYTES =
@@ -83,8 +83,8 @@ public final class PreparedPlan {
       Plan plan = RecordCodec.decode(Slice.of(records).reader(), sets.reader(), Plan.class);
       plan.program().checkOrder();
       long all = records.length + sets.size() + (sets.size() == 0 ? 0 : unpackedBytes(plan));
- checkFits(all);
- return new PreparedPlan(plan, Slice.of(bytes.toArray()), (int) all);
+      checkFits(all);
+      return new PreparedPlan(plan, Slice.of(bytes.toArray()), (int) all);
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }
@@ -101,11 +101,20 @@ public final class PreparedPlan {
 
   /** A store unpacks the sets beside an EXCEPT, so those weigh as lists of codes do. */
   private static long unpackedBytes(Plan plan) {
-    List<Selector> roots = Stream.of(plan.program().selectors(), plan.probes().events(), plan.probes().units()).flatMap(List::stream).toList();
-    List<Selector> excepts = Selectors.partsOf(roots).stream().filter(Selector.Except.class::isInstance).toList();
-    return BYTES_PER_LISTED_CODE * Selectors.partsOf(excepts).stream()
-        .mapToLong(part -> part instanceof Selector.Codes codes ? (long) codes.set().size() * codes.qualifiers().size() : 0)
-        .sum();
+    List<Selector> roots =
+        Stream.of(plan.program().selectors(), plan.probes().events(), plan.probes().units())
+            .flatMap(List::stream)
+            .toList();
+    List<Selector> excepts =
+        Selectors.partsOf(roots).stream().filter(Selector.Except.class::isInstance).toList();
+    return BYTES_PER_LISTED_CODE
+        * Selectors.partsOf(excepts).stream()
+            .mapToLong(
+                part ->
+                    part instanceof Selector.Codes codes
+                        ? (long) codes.set().size() * codes.qualifiers().size()
+                        : 0)
+            .sum();
   }
 
   /** About the {@link #recordBytes} that reading it would give, as far as that is allowed. */

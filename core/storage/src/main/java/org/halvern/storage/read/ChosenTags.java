@@ -1,10 +1,12 @@
 package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.halvern.storage.segment.DetailColumns;
+import org.halvern.storage.segment.TagLists;
 
 /** Reads a few tags of a segment's rows, and decodes each mix of them once. For one thread. */
 final class ChosenTags {
@@ -27,7 +29,8 @@ final class ChosenTags {
 
   Map<String, String> of(int series, int row) {
     int form = details.firstForm(series) + details.formOf(row);
-    long templates = templateOf(details.formTags, form) << Integer.SIZE | templateOf(details.rowTags, row);
+    long templates =
+        templateOf(details.formTags, form) << Integer.SIZE | templateOf(details.rowTags, row);
     Map<String, String> tags = byTemplates.get(templates);
     if (tags != null) {
       return tags;

@@ -27,12 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class CodeFilter {
   private static final AtomicLong SERIALS = new AtomicLong();
 
-  
-
   /** A set by itself of up to so many codes is found faster by their hashes. */
   private static final int FEW_CODES = 8;
 
- private static final int MOST_UNITED = 256;
+  private static final int MOST_UNITED = 256;
 
   /** Stands for this object in cache keys, which must not keep it alive. */
   public final long serial = SERIALS.incrementAndGet();
@@ -113,17 +111,24 @@ public final class CodeFilter {
   EventFilter filterOf(String code) {
     EventFilter filter = filterOf(code.getBytes(UTF_8));
     EventFilter ofSets = sets.isEmpty() ? EventFilter.Constant.NONE : filterOf(code, sets);
-    if (united.size() > MOST_UNITED) { united.clear(); }
- return ofSets == EventFilter.Constant.NONE ? filter : united.computeIfAbsent(EventFilter.either(filter, ofSets), both -> both);
+    if (united.size() > MOST_UNITED) {
+      united.clear();
+    }
+    return ofSets == EventFilter.Constant.NONE
+        ? filter
+        : united.computeIfAbsent(EventFilter.either(filter, ofSets), both -> both);
   }
 
   /** By halves, so that thousands of sets give a shallow filter. */
   private static EventFilter filterOf(String code, List<FilteredSet> sets) {
     int half = sets.size() / 2;
     if (half == 0) {
-      return sets.getFirst().codes().has(code) ? sets.getFirst().filter() : EventFilter.Constant.NONE;
+      return sets.getFirst().codes().has(code)
+          ? sets.getFirst().filter()
+          : EventFilter.Constant.NONE;
     }
-    return EventFilter.either(filterOf(code, sets.subList(0, half)), filterOf(code, sets.subList(half, sets.size())));
+    return EventFilter.either(
+        filterOf(code, sets.subList(0, half)), filterOf(code, sets.subList(half, sets.size())));
   }
 
   /** The same by the ranges alone. */

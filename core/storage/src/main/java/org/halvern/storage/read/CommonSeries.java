@@ -1,10 +1,11 @@
 package org.halvern.storage.read;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Collections;
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,8 +106,10 @@ public record CommonSeries(VersionLayers layers, CodeFilter selector, Threshold 
   }
 
   private Iterator<Part> partsOf(TailView tail, byte[] code, EventFilter filter, boolean byUnit) {
-    if (filter == EventFilter.Constant.NONE) { return Collections.emptyIterator(); }
- Map<CodeListing.Key, Set<Integer>> holders = new TreeMap<>();
+    if (filter == EventFilter.Constant.NONE) {
+      return Collections.emptyIterator();
+    }
+    Map<CodeListing.Key, Set<Integer>> holders = new TreeMap<>();
     tail.forEachLive(
         new CodeRange(code, Arrays.copyOf(code, code.length + 1)),
         row -> {

@@ -45,7 +45,8 @@ public final class LatestEvents {
     }
     for (TailView tail : layers.tails) {
       if (tail.layer().tail().latestTime() > latest[0]) {
-        tail.forEachLive(CodeRange.EVERY_CODE,
+        tail.forEachLive(
+            CodeRange.EVERY_CODE,
             row -> latest[0] = Math.max(latest[0], row.time() < until ? row.time() : -FOREVER));
       }
     }

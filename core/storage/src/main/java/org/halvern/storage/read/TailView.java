@@ -1,27 +1,27 @@
 package org.halvern.storage.read;
-import org.halvern.model.query.Measure;
-import org.halvern.model.AsWritten;
-import org.halvern.model.NewerTags;
-import org.halvern.storage.state.TailConcepts;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterables;
-import java.util.Arrays;
-import java.util.BitSet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Cancellation;
+import org.halvern.model.NewerTags;
+import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.state.Content;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Tail;
+import org.halvern.storage.state.TailConcepts;
 import org.halvern.storage.state.Visibility;
+import org.jspecify.annotations.Nullable;
 
 /** A tail at one version. */
 public record TailView(Layer layer, Visibility visibility) {
@@ -56,7 +56,10 @@ public record TailView(Layer layer, Visibility visibility) {
   /** The rows that may pass, or null if their concepts do not tell. */
   private @Nullable BitSet candidates(CodeFilter selector) {
     var union = new BitSet();
-    for (EventFilter filter : Iterables.concat(Arrays.asList(selector.distinct), Lists.transform(selector.sets, FilteredSet::filter))) {
+    for (EventFilter filter :
+        Iterables.concat(
+            Arrays.asList(selector.distinct),
+            Lists.transform(selector.sets, FilteredSet::filter))) {
       Cancellation.check();
       BitSet some = candidates(filter);
       if (some == null) {
@@ -82,10 +85,12 @@ public record TailView(Layer layer, Visibility visibility) {
         }
         yield right;
       }
-      case EventFilter.Tagged tagged when tagged.key.equals(NewerTags.STANDARD_ID) || tagged.key.equals(NewerTags.SOURCE_ID) ->
+      case EventFilter.Tagged tagged
+          when tagged.key.equals(NewerTags.STANDARD_ID) || tagged.key.equals(NewerTags.SOURCE_ID) ->
           concepts.mayHave(tagged.ids, tagged.key.equals(NewerTags.STANDARD_ID), layer.rows());
       case EventFilter.Measured(Measure.TagNotIn(String key, var values))
-          when (key.equals(NewerTags.HAS_IDS) && values.contains(NewerTags.YES)) || (key.equals(AsWritten.TABLE) && values.containsAll(AsWritten.TABLES)) ->
+          when (key.equals(NewerTags.HAS_IDS) && values.contains(NewerTags.YES))
+              || (key.equals(AsWritten.TABLE) && values.containsAll(AsWritten.TABLES)) ->
           concepts.unusualAmong(layer.rows());
       case EventFilter.Measured(Measure.Amended _) -> concepts.unusualAmong(layer.rows());
       default -> null;

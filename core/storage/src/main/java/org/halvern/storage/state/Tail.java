@@ -58,9 +58,13 @@ public final class Tail extends RowSource {
       this.texts = texts;
     }
 
-    public String code() { return bare.code(); }
+    public String code() {
+      return bare.code();
+    }
 
- public long time() { return bare.time(); }
+    public long time() {
+      return bare.time();
+    }
 
     /**
      * Its {@link ConceptTags#valuesIn}. They are kept, and take less than packing the row saved.

@@ -59,10 +59,10 @@ public final class Json {
           "VOCABULARY_ID");
 
   /** In characters. */
- public static final int LONGEST_TEXT = 8 << 20;
+  public static final int LONGEST_TEXT = 8 << 20;
 
- /** Some fifteen for each concept. */
- private static final int MOST_TOKENS_KEPT = 800_000;
+  /** Some fifteen for each concept. */
+  private static final int MOST_TOKENS_KEPT = 800_000;
 
   /** Objects of one key each take the most. */
   private static final int HEAP_PER_TOKEN = 96;
@@ -135,8 +135,10 @@ public final class Json {
 
           @Override
           public @Nullable JsonToken nextToken() throws IOException {
-            if (tokens == MOST_TOKENS_KEPT) { throw new StreamConstraintsException("too many tokens"); }
- if (++tokens % TOKENS_A_CHARGE == 0) {
+            if (tokens == MOST_TOKENS_KEPT) {
+              throw new StreamConstraintsException("too many tokens");
+            }
+            if (++tokens % TOKENS_A_CHARGE == 0) {
               charge.accept((long) TOKENS_A_CHARGE * HEAP_PER_TOKEN);
             }
             JsonToken token = delegate.nextToken();

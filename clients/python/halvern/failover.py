@@ -16,6 +16,7 @@ from urllib.request import HTTPHandler, HTTPSHandler, Request, build_opener
 
 from halvern.errors import HalvernError, IncompleteAnswer
 
+_CHECK_AFTER_SECONDS = 0.5
 _READY_SECONDS = 1
 _SLACK_SECONDS = 10
 
@@ -56,7 +57,7 @@ class Failover:
         patience = (request or {}).get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
         try:
             with closing(_Call(message, patience, self._tls())) as call:
-                while not wait([call.reply], _READY_SECONDS).done:
+                while not wait([call.reply], _CHECK_AFTER_SECONDS).done:
                     is_stuck = others and not call.has_begun and not self._any_ready([url]) and self._any_ready(others)
                     if is_stuck and not call.has_begun:
                         raise HTTPException("it is not ready")

@@ -1,5 +1,6 @@
 # Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all clients share.
 
+check_after_seconds <- 0.5
 ready_seconds <- 1
 slack_seconds <- 10
 
@@ -63,7 +64,7 @@ fetch <- function(handle, is_stuck) {
     !is.null(outcome) || curl::handle_data(handle)$status_code >= 200
   }
   while (is.null(outcome)) {
-    if (!has_begun(ready_seconds) && is_stuck() && !has_begun(0)) stop("it is not ready")
+    if (!has_begun(check_after_seconds) && is_stuck() && !has_begun(0)) stop("it is not ready")
   }
   if (is.character(outcome)) stop(outcome)
   outcome

@@ -138,7 +138,7 @@ class ArchitectureTest {
         "Asker|Merger|SiteQueries|DirectoryFollower|DirectoryBuilder|VocabularyStore";
     String pacedOrUrgent = "StagedLoads|Maintenance|Store";
     String ofAStart = "Checkpoint|KeyLocator|OldSpellings";
-    String notYetPaced = "Pipeline|BulkWriter|CodeCensus|LetterCases|VocabularyBuilder|Links";
+    String notYetPaced = "CodeCensus|LetterCases|VocabularyBuilder|Links";
     String allowed =
         String.join("|", owners, mostlyWaiting, ofQueries, pacedOrUrgent, ofAStart, notYetPaced);
     String starts =

@@ -57,7 +57,8 @@ public final class UpCommand extends HalvernCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!Files.exists(cluster.directory().configFile()) && selection.isEverything()) {
+    boolean creates = !Files.exists(cluster.directory().configFile()) && selection.isEverything();
+    if (creates) {
       Bootstrap.createOnThisMachine(cluster.directory(), shape.shape(), firstPort);
       cluster.useAdminToken();
     }
@@ -68,16 +69,19 @@ public final class UpCommand extends HalvernCommand {
       Bootstrap.found(cluster.directory(), nodes);
     }
     try (Inspector inspector = cluster.inspector()) {
-      start(inspector, nodes);
+      start(inspector, nodes, creates);
     }
     return ExitCode.DONE;
   }
 
-  private void start(Inspector inspector, List<NodeConfig> nodes)
+  private void start(Inspector inspector, List<NodeConfig> nodes, boolean isNew)
       throws IOException, InterruptedException {
     Duration limit =
         timeoutSeconds == null ? Startup.usualLimit(nodes) : Duration.ofSeconds(timeoutSeconds);
     var startup = new Startup(inspector, nodes, limit);
+    if (isNew) {
+      startup.skipWarmUp();
+    }
     try (var progress = ProgressDisplay.of(err(), "Starting nodes", nodes.size())) {
       startup.launch(progress::add);
     }

@@ -66,7 +66,7 @@ public final class NodeProcesses {
   }
 
   /** Launches a node and returns at once. If it is running already, the new process just ends. */
-  public Process start(NodeConfig node) throws IOException {
+  public Process start(NodeConfig node, String... jvmOptions) throws IOException {
     Path log = logFile(node);
     ClusterDirectory.createPrivateFolder(log.resolveSibling(""));
     if (Files.exists(log) && Files.size(log) >= ROTATE_LOG_FROM_BYTES) {
@@ -78,7 +78,7 @@ public final class NodeProcesses {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
         .close();
     var process =
-        new ProcessBuilder(commandLine(node))
+        new ProcessBuilder(commandLine(node, jvmOptions))
             .directory(directory.root().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
@@ -151,12 +151,13 @@ public final class NodeProcesses {
     return true;
   }
 
-  private List<String> commandLine(NodeConfig node) {
+  private List<String> commandLine(NodeConfig node, String[] jvmOptions) {
     // A node outlives the terminal, and Java cannot set the mode of the files that libraries make.
     List<String> command =
         new ArrayList<>(List.of("/bin/sh", "-c", "trap '' HUP && umask 077 && exec \"$@\"", "sh"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JvmOptions.onThisMachine(sharingMachineWith(node.host())).of(node));
+    command.addAll(List.of(jvmOptions));
     Stream.of(System.getProperty(EXTRA_OPTIONS), System.getenv("HALVERN_NODE_OPTS"))
         .filter(Objects::nonNull)
         .flatMap(Splitter.on(' ').omitEmptyStrings()::splitToStream)

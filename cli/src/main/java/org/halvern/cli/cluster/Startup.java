@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import org.halvern.cli.warmup.WarmUp;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.config.NodeConfig;
@@ -23,6 +24,7 @@ public final class Startup {
   private final List<NodeConfig> nodes;
   private final Deadline deadline;
   private final Map<NodeConfig, Process> launched = new HashMap<>();
+  private boolean warmsUp = true;
 
   public Startup(Inspector inspector, List<NodeConfig> nodes, Duration limit) {
     this.inspector = inspector;
@@ -33,6 +35,11 @@ public final class Startup {
 
   public static Duration usualLimit(List<NodeConfig> nodes) {
     return Duration.ofSeconds(120 + 2L * nodes.size());
+  }
+
+  /** For a network that has just been created, which nobody is waiting to query. */
+  public void skipWarmUp() {
+    warmsUp = false;
   }
 
   /** How many processes this attempt has started. */
@@ -113,7 +120,7 @@ public final class Startup {
     if (launched.containsKey(node) || processes.isRunning(node)) {
       return false;
     }
-    launched.put(node, processes.start(node));
+    launched.put(node, warmsUp ? processes.start(node) : processes.start(node, WarmUp.NONE));
     return true;
   }
 

@@ -222,7 +222,8 @@ final class Failover {
         client.sendAsync(named.build(), watch.noting(handler));
     try {
       long heardNanos = System.nanoTime();
-      while (!finishes(reply, silence.dividedBy(2))) {
+      CompletableFuture<?> news = CompletableFuture.anyOf(reply, unready.anotherIsReady);
+      while (!(finishes(watch.hasBegun() ? reply : news, silence.dividedBy(2)) && reply.isDone())) {
         if (stalled.getAsBoolean()) {
           throw new IOException("it has stopped reading");
         }

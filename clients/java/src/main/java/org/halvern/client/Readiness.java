@@ -17,7 +17,10 @@ import org.halvern.node.Deadline;
  * requests share their checks. Thread-safe, and never blocks.
  */
 final class Readiness {
-  /** How long a request waits before its node is checked, and how long that has to pass. */
+  /** How long a request waits before each check of its node. */
+  private static final Duration PAUSE = Duration.ofMillis(500);
+
+  /** How long a node has to pass. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private record Check(Deadline due, CompletableFuture<Boolean> passes) {}
@@ -33,21 +36,23 @@ final class Readiness {
   final class Watch {
     private final URI node;
     private final List<URI> untried;
-    private Deadline nextLook = Deadline.after(PATIENCE);
-    private volatile boolean anotherIsReady;
+    private Deadline nextLook = Deadline.after(PAUSE);
+
+    /** Done once the node has failed a check, and another has then passed. */
+    final CompletableFuture<Boolean> anotherIsReady = new CompletableFuture<>();
 
     Watch(URI node, List<URI> untried) {
       this.node = node;
       this.untried = untried;
     }
 
-    /** Whether the node has failed a check, and another then passed. Ask again and again. */
+    /** To be asked again and again, since that starts the checks. */
     boolean saysToMoveOn() {
       if (!untried.isEmpty() && nextLook.passed()) {
-        nextLook = Deadline.after(PATIENCE);
+        nextLook = Deadline.after(PAUSE);
         var _ = passes(node).thenAccept(this::checkOthersUnless);
       }
-      return anotherIsReady;
+      return anotherIsReady.isDone();
     }
 
     private void checkOthersUnless(boolean passed) {
@@ -57,7 +62,7 @@ final class Readiness {
                 .thenAccept(
                     isReady -> {
                       if (isReady) {
-                        anotherIsReady = true;
+                        anotherIsReady.complete(true);
                       }
                     });
       }
@@ -75,7 +80,7 @@ final class Readiness {
     // A later timeout than the verdict's, since it closes a connection that is costly to open.
     var request = HttpRequest.newBuilder(uri).timeout(Failover.HEALTH_CHECK_TIMEOUT).build();
     return new Check(
-        Deadline.after(PATIENCE),
+        Deadline.after(PAUSE),
         http.client()
             .sendAsync(request, HttpResponse.BodyHandlers.discarding())
             .handle((reply, failure) -> failure == null && reply.statusCode() == 200)

@@ -1,6 +1,7 @@
 // Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all
 // clients share.
 
+const CHECK_AFTER_MILLIS = 500;
 const READY_MILLIS = 1000;
 
 const listed = document.querySelector("meta[name=gateways]")?.getAttribute("content")?.split(" ");
@@ -53,9 +54,9 @@ export function unlessStuck(head, isStuck, connection) {
   const look = async () => {
     const stuck = waiting && (await isStuck());
     if (waiting && stuck) connection.abort();
-    else if (waiting) setTimeout(look, READY_MILLIS);
+    else if (waiting) setTimeout(look, CHECK_AFTER_MILLIS);
   };
-  setTimeout(look, READY_MILLIS);
+  setTimeout(look, CHECK_AFTER_MILLIS);
   return head.finally(() => {
     waiting = false;
   });

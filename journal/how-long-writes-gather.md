@@ -1,0 +1,34 @@
+# How long writes gather, and how long `up` takes
+
+## The problem
+
+At full size an acknowledgment took 196 ms, where 0.1.0 took 108, and 5,000 events a second took 11 cores. The aims were 130 ms and 8 cores.
+
+## The floors
+
+**Time.** Two round trips of 40 ms, and about six syncs in a row: two at the site, two at the ledger, and the ledger's mark. With no gathering we measure 99 ms.
+
+**Cores.** [Counting wake-ups](cost-of-a-write.md#the-floor) gave 1.4 cores for this protocol. Four sites that gather for 90 ms wake 4,100 times a second for 67 requests, about eight times that floor. The price is set by the number of log entries, and gathering is what lowers that. So the two aims pull against each other until an entry is cheaper.
+
+## Measured
+
+`experiments/cost-of-a-write/one_machine.py` at e9976cc1: four sites of three replicas, each as busy as at full size, without TLS. The four settings ran side by side on 8 idle AMD EPYC cores each, three times, for 12 s after 30 s of writes. The ledger was 40 ms away. We added 40 ms for the client's own round trip.
+
+| Gathering at the site, and the ledger | p50, ms | p99 | Cores of all nodes | Sites without compilers, ms a second |
+| --- | --- | --- | --- | --- |
+| 90, 15 ms, as it was | 182 to 185 | 212 to 219 | 1.1 to 1.2 | 437 to 467 |
+| 40, 8 | 139 to 140 | 157 to 158 | 1.2 to 1.4 | 504 to 564 |
+| **15, 5** | 115 to 116 | 131 to 134 | 1.4 to 1.6 | 575 to 671 |
+| None | 98 to 99 | 119 to 120 | 1.6 to 1.8 | 682 to 707 |
+
+The two waits were not varied apart. Compilers were over 40% of the sites' CPU at that age.
+
+We took 15 and 5. The first row is 13 ms under the full size's figure, so we expect about 128 ms there. **It costs about 3 more cores at full size, and the aim of 8 is missed by more than before.** That is 1% of the network, against a third of every writer's wait. The old setting remains an option.
+
+Gathering longer only while queries wait for cores was considered. Under steady traffic it would probably be the first row again, so it was not built. Meeting both aims needs fewer hand-offs for an entry, most of which are inside Ratis.
+
+## `up`
+
+A new network waited for a warm-up that protects queries which are waiting, though none can be. With 16 nodes on 8 cores, in the same runs, the first `up` took 22.4 to 28.0 s at 669f24e8. It took 14.7 to 17.9 s once new nodes served while they warmed.
+
+The warm-ups still took cores from the nodes that started later. So an `up` that creates its network now skips them. The price is a slower first query.

@@ -31,6 +31,8 @@ A node refused only after 7 to 9 s, and each client had stopped moving on by the
 
 The first rule waited a whole second before its check, and Java looked at the result every 0.3 s. The checker's first run (seed 1) failed it: the command took 5.2 s, of which about 2 were its JVM's start. The check now starts after half a second, and Java acts on it at once.
 
+That took the slowest calls from 2.4 to 1.8 s in Java, from 2.7 to 2.1 in Python, from 3.0 to 1.9 in R, and from 3.8 to 2.9 for a write. **The seed still failed,** on one call of the command that took 5.6 s. The machine had 3.5 runnable threads a core, and the gateway had been cut off for 12 s, so we suspect the JVM's start. The seed has yet to run on free cores.
+
 ## What remains
 
 - A leader that is cut off from the ledger alone goes on leading. Its followers report for themselves, but its chores wait.

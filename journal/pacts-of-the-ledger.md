@@ -1,5 +1,7 @@
 # Electing the ledger's leader without every hospital
 
+**This design is not in the product.** A review [broke it](#the-review-broke-it), and its code is in [`experiments/ledger-pacts`](../experiments/ledger-pacts). The argument below stands as it was written.
+
 **Problem.** Call the three ledger nodes D (down), R (restarted) and U (unbroken). A volume that is rolled back looks like a restart. So an entry that D and R committed without U may now be on no running node.
 R and U therefore asked most replicas of *every* site before they elected. One dead site stopped all writes and queries, and among 300 sites one is always dead.
 
@@ -73,6 +75,20 @@ All were on a busy machine.
 - Closing that gap means waiting for the third node at every entry, which is the third option above. We left it.
 - The history checker's seeds 4101 and 4102, with three losses of the ledger each, broke no promise. It has no fault aimed at pacts.
 - With the check of an ended pact taken out, `PactsTest` sees a rolled-back node lead. With rule 2 made a best effort, it sees an answer behind a holder's back. No test reaches "in the same history".
+
+## The review broke it
+
+A model that had written none of it lost an acknowledged pin with one rollback, in a run. Site b is dead throughout.
+
+1. R and U have a pact.
+2. R and D are parted from U and site a. They reach term 4, and commit entries that the pact keeps from being acknowledged.
+3. D is cut off, and R is rolled back. U is elected under the pact in term 3, and acknowledges a pin.
+4. D returns while site a and the gateway are out of reach. Its term beats U's, so it leads, and the pin is gone.
+
+The argument shows that the *next* leader has every acknowledged entry. It only asserts that D is then overwritten, and nothing ensures that: a rollback lets terms fall.
+In step 2 a read also showed a definition whose saving was refused, and that version later had another text. Rule 2 covers entries, and reads are none.
+
+Its own tests, CI's fault runs and two new seeds of the checker had all passed. A next attempt must make every election honour what the pact's holders have applied, hold reads to the pact too, and go through a model checker first.
 
 ## Two limits that stay
 

@@ -58,7 +58,7 @@ the site's replicas. Gateways keep marks in memory, and sync one when a token is
 
 So with one of three ledger nodes down and another just restarted, a whole site that is down too stops the ledger, and `halvern status` names that site.
 The two nodes cannot tell this from a rollback of writes that only that site was told of. Start the site or the third node. A ledger of five
-nodes elects without the sites while one node is down and another restarts. [Pacts](pacts-of-the-ledger.md) have since removed most of that wait.
+nodes elects without the sites while one node is down and another restarts.
 
 ## The time of a rebuild
 

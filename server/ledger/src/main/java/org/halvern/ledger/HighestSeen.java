@@ -8,13 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.model.Envelope;
 import org.halvern.model.Fsync;
-import org.halvern.model.Refusal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,16 +21,15 @@ import org.slf4j.LoggerFactory;
  * request, so that a ledger which has forgotten it cannot answer. It can be synced to a file, so
  * that the node stays a witness through a power cut.
  *
- * <p>The file is rewritten in place, within one sector, in big-endian order: format 3 as an int;
+ * <p>The file is rewritten in place, within one sector, in big-endian order: format 2 as an int;
  * position, hash and seal as longs; the epoch as an int; the position and hash in the site's own
- * log, and the ended pact, as longs; and the CRC-32C of all that. Format 1 ends after the seal, and
- * format 2 lacks the pact.
+ * log as longs; and the CRC-32C of all that. Format 1 ends after the seal.
  */
 final class HighestSeen {
   private static final Logger LOG = LoggerFactory.getLogger(HighestSeen.class);
-  private static final int FORMAT = 3;
-  private static final List<Integer> BYTES_OF_EACH_FORMAT = List.of(32, 52, 60);
-  private static final int FILE_BYTES = BYTES_OF_EACH_FORMAT.getLast();
+  private static final int FORMAT = 2;
+  private static final int FIRST_FORMAT_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
+  private static final int FILE_BYTES = 3 * Integer.BYTES + 5 * Long.BYTES;
 
   private final Path file;
   private volatile Seen seen = Seen.getDefaultInstance();
@@ -43,18 +40,20 @@ final class HighestSeen {
     this.file = file;
     byte[] bytes = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
     ByteBuffer fields = ByteBuffer.wrap(bytes);
-    int format = BYTES_OF_EACH_FORMAT.indexOf(bytes.length) + 1;
-    if (format > 0 && Envelope.open(bytes).isPresent() && fields.getInt() == format) {
+    int format = bytes.length == FILE_BYTES ? FORMAT : 1;
+    if ((bytes.length == FILE_BYTES || bytes.length == FIRST_FORMAT_BYTES)
+        && Envelope.open(bytes).isPresent()
+        && fields.getInt() == format) {
       Seen.Builder read =
           Seen.newBuilder()
               .setPosition(fields.getLong())
               .setHash(fields.getLong())
               .setSeal(fields.getLong());
-      if (format > 1) {
+      if (format == FORMAT) {
         read.setEpoch(fields.getInt())
             .setCovered(Point.newBuilder().setPosition(fields.getLong()).setHash(fields.getLong()));
       }
-      seen = read.setEndedPact(format > 2 ? fields.getLong() : 0).build();
+      seen = read.build();
     } else if (bytes.length > 0) {
       LOG.warn("{} is damaged; the ledger's next answer replaces it", file);
       Files.write(file, new byte[0]);
@@ -71,22 +70,10 @@ final class HighestSeen {
     boolean coversMore =
         told.hasCovered()
             && (later || told.getCovered().getPosition() > seen.getCovered().getPosition());
-    if (later || coversMore || told.getEndedPact() > seen.getEndedPact()) {
+    if (later || coversMore) {
       seen =
           (later ? told : seen)
-              .toBuilder()
-                  .setCovered((coversMore ? told : seen).getCovered())
-                  .setEndedPact(Math.max(told.getEndedPact(), seen.getEndedPact()))
-                  .build();
-    }
-  }
-
-  /** Unlike a mark, this counts only once it is on disk. */
-  synchronized void endPact(long number) {
-    raise(Seen.newBuilder().setEndedPact(number).build());
-    sync();
-    if (saved.getEndedPact() < number) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it cannot write to its disk");
+              .toBuilder().setCovered((coversMore ? told : seen).getCovered()).build();
     }
   }
 
@@ -101,7 +88,6 @@ final class HighestSeen {
         .putLong(seen.getSeal())
         .putInt(seen.getEpoch());
     bytes.putLong(seen.getCovered().getPosition()).putLong(seen.getCovered().getHash());
-    bytes.putLong(seen.getEndedPact());
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
       boolean isNew = channel.size() == 0;
       channel.write(ByteBuffer.wrap(Envelope.seal(bytes.array())));

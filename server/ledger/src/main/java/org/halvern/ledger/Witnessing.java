@@ -67,13 +67,6 @@ final class Witnessing {
     this.node = node;
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
-    node.rpcServer()
-        .handleBlocking(
-            LedgerMethods.END_PACT,
-            (pact, _) -> {
-              seen.endPact(pact.getNumber());
-              return complete(Testimony.newBuilder());
-            });
     if (atSite) {
       node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
       node.rpcServer()

@@ -1,7 +1,6 @@
 package org.halvern.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,18 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HighestSeenTest {
-  @Test
-  void theEndOfAPactIsOnDiskOrRefusedAndNoLaterMarkUndoesIt(@TempDir Path folder)
-      throws IOException {
-    Path file = folder.resolve("seen");
-    new HighestSeen(file).endPact(7);
-    HighestSeen restarted = new HighestSeen(file);
-    restarted.raise(Seen.newBuilder().setPosition(9).setEndedPact(6).build());
-    assertThat(restarted.get().getEndedPact()).isEqualTo(7);
-    assertThatThrownBy(() -> new HighestSeen(folder.resolve("absent/seen")).endPact(7))
-        .hasMessageContaining("cannot write");
-  }
-
   @Test
   void theHighestOutlivesARestartAndDamageIsNeverBelieved(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("seen");

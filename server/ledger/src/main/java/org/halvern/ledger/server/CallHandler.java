@@ -42,15 +42,14 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       LedgerMachine machine,
       Reviewer reviewer,
       WitnessQuorum witnesses,
-      CommandQueue own,
-      CommandQueue relayed) {
+      CommandQueue own) {
     this.witnesses = witnesses;
     this.reviewer = reviewer;
     this.self = self;
     this.replica = replica;
     this.machine = machine;
     this.own = own;
-    this.relayed = relayed;
+    this.relayed = new CommandQueue(replica::propose);
   }
 
   @Override

@@ -79,24 +79,17 @@ final class CommandQueue {
   }
 
   private List<Committed> commit(List<Command> commands) {
-    Applied applied = log.apply(entryOf(commands), PROPOSE_TIMEOUT);
-    return resultsOf(applied).getResultsList().stream()
-        .map(result -> new Committed(result, applied.mark()))
-        .toList();
-  }
-
-  static byte[] entryOf(List<Command> commands) {
-    return Batch.newBuilder()
-        .setFormat(LedgerMachine.BATCH_FORMAT)
-        .setRules(Snapshot.CURRENT_RULES)
-        .addAllCommands(commands)
-        .build()
-        .toByteArray();
-  }
-
-  static Results resultsOf(Applied applied) {
+    Batch entry =
+        Batch.newBuilder()
+            .setFormat(LedgerMachine.BATCH_FORMAT)
+            .setRules(Snapshot.CURRENT_RULES)
+            .addAllCommands(commands)
+            .build();
+    Applied applied = log.apply(entry.toByteArray(), PROPOSE_TIMEOUT);
     try {
-      return Results.parseFrom(applied.result().duplicate());
+      return Results.parseFrom(applied.result()).getResultsList().stream()
+          .map(result -> new Committed(result, applied.mark()))
+          .toList();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the results of an entry do not parse", e);
     }

@@ -23,7 +23,6 @@ import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
-import org.halvern.ledger.wire.Pact;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
 import org.halvern.ledger.wire.Seen;
@@ -51,8 +50,6 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   private volatile @Nullable HashFunction sealer;
   private volatile long ageMillis;
   private volatile int epoch;
-  private volatile Optional<Pact> pact = Optional.empty();
-  private volatile long endedPact;
 
   private volatile StoreCheck check = new StoreCheck();
   private volatile Consumer<String> onDamage = _ -> {};
@@ -96,16 +93,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
       open().adoptRules(batch.getRules());
       for (Command command : batch.getCommandsList()) {
         results.addResults(open().apply(command));
-        if (command.hasGenesis()
-            || command.hasTick()
-            || command.hasRebuild()
-            || command.hasMakePact()
-            || command.hasEndPact()) {
+        if (command.hasGenesis() || command.hasTick() || command.hasRebuild()) {
           publish(open());
         }
       }
-      open().pacts().inForce().ifPresent(results::setPact);
-      results.setPactIsOutdated(open().pacts().isOutdated());
     } finally {
       lock.unlock();
     }
@@ -224,10 +215,6 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return epoch;
   }
 
-  Optional<Pact> pact() {
-    return pact;
-  }
-
   boolean isFounded() {
     return sealer != null;
   }
@@ -244,7 +231,6 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     }
     return Seen.newBuilder()
         .setEpoch(epoch)
-        .setEndedPact(endedPact)
         .setPosition(mark.position())
         .setHash(mark.hash())
         .setSeal(keyed.newHasher().putLong(mark.position()).putLong(mark.hash()).hash().asLong())
@@ -292,8 +278,6 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   private void publish(LedgerState current) {
     ageMillis = current.ageMillis();
     epoch = current.doubts().getEpoch();
-    pact = current.pacts().inForce();
-    endedPact = current.pacts().ended();
     // The keys are swapped so that a seal is never also the check of a snapshot id.
     sealer = current.genesis().map(g -> Hashing.sipHash24(g.getKey1(), g.getKey0())).orElse(null);
   }

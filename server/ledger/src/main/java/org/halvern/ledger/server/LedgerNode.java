@@ -46,30 +46,17 @@ public final class LedgerNode {
     SiteWitness witness = new SiteWitness(node, machine, continuity);
     Replica replica = Replicas.create(node, machine, witness, space);
     machine.onDamage(replica::reportDamage);
+    CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
-    Pacts pacts = new Pacts(node, replica, machine, witness, () -> client.seen().getEndedPact());
-    CommandQueue commands = new CommandQueue(pacts::propose);
     continuity.watch(replica);
     client.testify(
-        () -> {
-          Testimony.Builder own = Testimony.newBuilder().setCounts(continuity.isUnbroken());
-          machine.pact().ifPresent(own::setPact);
-          return own;
-        },
-        replica::seating);
+        () -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica::seating);
     Reviewer reviewer = new Reviewer(node, replica, machine, commands, continuity, client);
     WitnessQuorum witnesses = new WitnessQuorum(node, machine);
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.CALL,
-            new CallHandler(
-                node.self().name(),
-                replica,
-                machine,
-                reviewer,
-                witnesses,
-                commands,
-                new CommandQueue(pacts::propose)));
+            new CallHandler(node.self().name(), replica, machine, reviewer, witnesses, commands));
 
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
@@ -79,7 +66,7 @@ public final class LedgerNode {
     Probe probe =
         new Probe(limit -> Probe.fromLedger(client.snapshots().newest(limit.left()), limit));
 
-    node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, pacts, probe)::get);
+    node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, probe)::get);
     Gauge.builder("halvern.ledger.position", () -> replica.applied().position())
         .register(node.metrics());
     replica.start();

@@ -15,12 +15,7 @@ import org.halvern.replication.Replica;
 
 /** What a ledger node tells its operator. */
 record LedgerStatus(
-    Replica replica,
-    LedgerMachine machine,
-    Reviewer reviewer,
-    SiteWitness witness,
-    Pacts pacts,
-    Probe probe) {
+    Replica replica, LedgerMachine machine, Reviewer reviewer, SiteWitness witness, Probe probe) {
   private static final String REBUILD = "run \"halvern rebuild-ledger\", which loses no event";
 
   NodeStatus get() {
@@ -35,7 +30,6 @@ record LedgerStatus(
                         + " changed dataDir. If the folders are really gone or old, "
                         + REBUILD)
                 : problem);
-    pacts.problem().ifPresent(problems::add);
     Map<String, Object> details = new LinkedHashMap<>(member.details());
     details.put("rebuildTicket", witness.ticket());
     boolean ready = machine.isFounded() && !(member.leader() && reviewer.isDue());

@@ -21,10 +21,6 @@ public final class LedgerMethods {
   public static final RpcMethod<Nothing, Testimony> CALL_BACK =
       RpcMethod.unary("ledger.v5/CallBack", Nothing.parser(), Testimony.parser(), Role.LEDGER);
 
-  /** Served by every node: it syncs that the pact of this number is over, or else refuses. */
-  public static final RpcMethod<Pact, Testimony> END_PACT =
-      RpcMethod.unary("ledger.v5/EndPact", Pact.parser(), Testimony.parser(), Role.LEDGER);
-
   /** A {@link #CALL_BACK} for which the node also saves that the token of this name is revoked. */
   public static final RpcMethod<TokenName, Testimony> TELL_REVOKED =
       RpcMethod.unary("ledger.v5/TellRevoked", TokenName.parser(), Testimony.parser(), Role.LEDGER);

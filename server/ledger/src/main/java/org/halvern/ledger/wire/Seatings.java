@@ -13,10 +13,6 @@ import org.halvern.replication.Seating;
 
 /** Who speaks for a group, by the seats that its nodes report in their testimony. */
 public final class Seatings {
-  /** From the least advanced log to the most. */
-  public static final Comparator<Seats> BY_LOG =
-      Comparator.comparingLong(Seats::getLastTerm).thenComparingLong(Seats::getLastIndex);
-
   private Seatings() {}
 
   public static Seats encode(Seating seating) {
@@ -40,7 +36,7 @@ public final class Seatings {
     return heard.stream()
         .map(Testimony::getSeats)
         .filter(seats -> seats.getListsCount() > 0)
-        .max(BY_LOG)
+        .max(Comparator.comparingLong(Seats::getLastTerm).thenComparingLong(Seats::getLastIndex))
         .map(Seatings::decode);
   }
 

@@ -98,10 +98,6 @@ final class Connection implements Transport.Watched {
     return usable && node.rpcPort() == other.rpcPort() && node.host().equals(other.host());
   }
 
-  boolean isOpen() {
-    return established && ending.get() == null;
-  }
-
   /** Whether it has been awaited, and has said nothing, for a whole tick or more. */
   boolean isSilent() {
     return link.silentTicks() > 1;

@@ -83,12 +83,6 @@ public final class RpcClient implements AutoCloseable {
     return result;
   }
 
-  /** False as soon as the node has hung up, before any call to it has failed. */
-  public boolean isConnectedTo(String node) {
-    Connection connection = connections.get(node);
-    return connection != null && connection.isOpen();
-  }
-
   /** For a node that is known to answer: fails the calls on its connections that do not. */
   public void dropSilentConnections(NodeConfig node) {
     Stream.of(connections.get(node.name()), bulkConnections.get(node.name()))

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -109,10 +108,7 @@ final class Proposer {
   private Applied commit(Command command, Deadline deadline, BooleanSupplier giveUp) {
     Proposed reply = callLeader(new Proposal(command), deadline, giveUp);
     return new Applied(
-        new Mark(reply.getPosition(), reply.getHash()),
-        reply.getResult().asReadOnlyByteBuffer(),
-        Set.copyOf(reply.getHoldersList()),
-        reply.getOthersAreSilent());
+        new Mark(reply.getPosition(), reply.getHash()), reply.getResult().asReadOnlyByteBuffer());
   }
 
   /** Gives up on a leader as soon as it is replaced, since a paused one never answers. */

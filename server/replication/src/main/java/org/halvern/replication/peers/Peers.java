@@ -24,11 +24,6 @@ public interface Peers {
 
   CompletableFuture<PeerReply> send(String node, PeerRequest request, Duration timeout);
 
-  /** False if the node has hung up since it was last called, or was not reached. */
-  default boolean isConnectedTo(String node) {
-    return true;
-  }
-
   /** Blocks for the reply; any failure is a refusal. */
   default PeerReply call(String node, PeerRequest.Builder request, Duration timeout) {
     return await(node, send(node, request.build(), timeout), timeout);

@@ -52,11 +52,6 @@ public final class RpcPeers implements Peers {
   }
 
   @Override
-  public boolean isConnectedTo(String node) {
-    return context.rpcClient().isConnectedTo(node);
-  }
-
-  @Override
   public void serve(Handler handler) {
     context
         .rpcServer()

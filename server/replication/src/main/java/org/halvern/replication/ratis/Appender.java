@@ -56,7 +56,7 @@ final class Appender extends LogAppenderBase {
   private volatile boolean cannotCall;
   private volatile Deadline slowAt = Deadline.after(LeaderLatency.SLOW_SPELL);
   private boolean forgot;
-  private volatile boolean reachable = true;
+  private boolean reachable = true;
 
   /** While a follower takes nothing, it is sent one entry at a time. */
   private boolean lastExchangeFailed;
@@ -112,13 +112,6 @@ final class Appender extends LogAppenderBase {
 
   boolean isAnswering() {
     return isRunning() && !silentAt.passed();
-  }
-
-  /** Whether the follower has hung up, failed its last call, or is overdue. */
-  boolean isSilent() {
-    return !member.context().peers().isConnectedTo(node)
-        || !reachable
-        || !(isAnswering() || isNew());
   }
 
   private void noteAnswer() {

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,7 +24,6 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
 import org.halvern.replication.files.Formats;
 import org.halvern.replication.peers.LeaderLatency;
-import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.state.GroupSurvey;
@@ -269,7 +267,7 @@ public final class Leadership {
     }
     try {
       Applied applied = commit(command, timeout);
-      return holdersOfAllCommitted()
+      return Proposed.newBuilder()
           .setPosition(applied.mark().position())
           .setHash(applied.mark().hash())
           .setResult(UnsafeByteOperations.unsafeWrap(applied.result()))
@@ -280,26 +278,6 @@ public final class Leadership {
     } finally {
       context.attachments().unpin(files, lastAppendedIndex());
     }
-  }
-
-  private Proposed.Builder holdersOfAllCommitted() {
-    long committed = member.log().getLastCommittedIndex();
-    Proposed.Builder reply = Proposed.newBuilder().addHolders(context.peers().self());
-    List<Appender> others = new ArrayList<>();
-    member
-        .appenders()
-        .forEach(
-            (id, follower) -> {
-              if (follower.syncedIndex() >= committed) {
-                reply.addHolders(MemberIds.node(id));
-              } else {
-                others.add(follower);
-              }
-            });
-    return reply.setOthersAreSilent(
-        reply.getHoldersCount() == context.peers().majority()
-            && !others.isEmpty()
-            && others.stream().allMatch(Appender::isSilent));
   }
 
   /** A restart can close the log under a proposal. Its files then stay until the process ends. */

@@ -33,11 +33,6 @@ record OriginCheck(Peers peers, Provenance provenance) implements Peers {
   }
 
   @Override
-  public boolean isConnectedTo(String node) {
-    return peers.isConnectedTo(node);
-  }
-
-  @Override
   public void serve(Handler handler) {
     peers.serve(
         (caller, request) -> {

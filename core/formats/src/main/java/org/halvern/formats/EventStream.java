@@ -86,7 +86,7 @@ public final class EventStream {
   private static final int MAX_WORDS = 1 << 16;
 
   /** Besides the first. */
-  public static final int MAX_MORE_WRITERS = 6;
+  public static final int MAX_MORE_WRITERS = 7;
 
   static final int WRITER_SHIFT = 24;
 

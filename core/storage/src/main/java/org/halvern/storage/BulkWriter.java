@@ -14,8 +14,10 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.halvern.model.Background;
 import org.halvern.model.Event;
@@ -43,6 +45,10 @@ public final class BulkWriter implements AutoCloseable {
   /** Each takes a segment's memory while a load is that large. */
   private static final int WRITERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
+
+  /** Their rows lie off the heap, but a large heap shows that the machine has room for them. */
+  private static final int PIECES_AT_ONCE =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 30, WRITERS + 1, 8);
 
   private final Path folder;
   private final PatientNumbers numbers;
@@ -72,7 +78,7 @@ public final class BulkWriter implements AutoCloseable {
     this.numbers = numbers;
     this.options = options;
     open = newChunk();
-    removed = new BulkChunk(options.segmentRows());
+    removed = new BulkChunk(options);
     earlierChunks = new IdGroups(options);
   }
 
@@ -99,6 +105,65 @@ public final class BulkWriter implements AutoCloseable {
       writeFull();
     }
     open.add(event);
+  }
+
+  /** Passes on about a segment's worth of events. */
+  public interface Piece {
+    void forEach(Consumer<Event> action);
+  }
+
+  /** Adds pieces that are alike in their variety, several at once and in no set order. */
+  public void addAll(List<Piece> pieces) {
+    if (pieces.size() < 2 || writers() == 1) {
+      pieces.forEach(piece -> piece.forEach(this::add));
+      return;
+    }
+    full.add(open);
+    full.removeIf(BulkChunk::isEmpty);
+    writeFull();
+    writing.forEach(BulkWriter::await);
+    writing.clear();
+    while (chunks.size() < PIECES_AT_ONCE) {
+      newChunk();
+    }
+    Queue<Piece> left = new ConcurrentLinkedQueue<>(pieces);
+    Background.current()
+        .forEach(
+            "write-load",
+            chunks.size(),
+            place -> {
+              try {
+                for (Piece piece = left.poll(); piece != null; piece = left.poll()) {
+                  write(piece, chunks.get(place));
+                }
+              } finally {
+                left.clear(); // After a failure, the others need not go on.
+              }
+            });
+  }
+
+  private void write(Piece piece, BulkChunk chunk) {
+    piece.forEach(
+        event -> {
+          if (chunk.shouldEndBefore(event)) {
+            write(chunk);
+          }
+          chunk.add(event);
+        });
+    if (!chunk.isEmpty()) {
+      write(chunk);
+    }
+  }
+
+  private void write(BulkChunk chunk) {
+    synchronized (chunks) {
+      chunk.end(numbers);
+    }
+    BulkManifest.Chunk files = chunk.writeTo(folder);
+    synchronized (written) {
+      settle(files);
+      room.accept(plainEvents.get());
+    }
   }
 
   /** Adds the event, unless that would write a segment and so have its patients numbered. */
@@ -143,7 +208,7 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private BulkChunk newChunk() {
-    chunks.add(new BulkChunk(options.segmentRows()));
+    chunks.add(new BulkChunk(options));
     return chunks.getLast();
   }
 

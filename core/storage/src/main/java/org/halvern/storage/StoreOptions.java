@@ -35,6 +35,13 @@ public record StoreOptions(
     this(tailRows, segmentRows, cacheBytes, background, () -> Long.MAX_VALUE, Background.ALONE);
   }
 
+  /**
+   * Whether a load's segment ends after so many rows. A cut between patients keeps them disjoint.
+   */
+  public boolean endsSegment(int rows, boolean isBetweenPatients) {
+    return rows >= (isBetweenPatients ? segmentRows : segmentRows + segmentRows / 4);
+  }
+
   public StoreOptions withMergeHeap(LongSupplier bytes) {
     return new StoreOptions(tailRows, segmentRows, cacheBytes, background, bytes, merges);
   }

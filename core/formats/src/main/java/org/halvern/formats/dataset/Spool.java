@@ -3,6 +3,7 @@ package org.halvern.formats.dataset;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -21,13 +22,17 @@ import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** One site's events, kept on disk as an event stream, so that they can be sent again. */
 public final class Spool implements EventSink, Closeable {
   private static final int MILLIS_BETWEEN_LOOKS = 20;
 
   private final FileChannel file;
-  private final EventStreamWriter writer;
+
+  /** Null once it is finished, since its tables are large. */
+  private @Nullable EventStreamWriter writer;
+
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean isWhole;
 
@@ -56,17 +61,18 @@ public final class Spool implements EventSink, Closeable {
 
   @Override
   public void write(Event event) throws IOException {
-    writer.write(event);
+    requireNonNull(writer).write(event);
   }
 
   /** See {@link EventStreamWriter#addWriter}. */
   public EventSink addWriter() {
-    return writer.addWriter();
+    return requireNonNull(writer).addWriter();
   }
 
   /** Ends the stream, and returns the number of events. */
   public long finish() throws IOException {
-    long count = writer.finish();
+    long count = requireNonNull(writer).finish();
+    writer = null;
     isWhole = true;
     ended.countDown();
     return count;

@@ -82,15 +82,21 @@ final class Concepts {
   }
 
   Concepts(List<Table> tables) throws IOException {
-    this(Map.of(), tables);
+    this(Map.of(), tables, () -> {});
+  }
+
+  /** As earlier loads left them. */
+  Concepts(Map<String, String> kept) throws IOException {
+    this(kept, List.of(), () -> {});
   }
 
   /**
    * A later table's concept replaces an earlier one's of the same id.
    *
    * @param kept what {@link #used} gave in earlier loads
+   * @param rowRead for a progress bar
    */
-  Concepts(Map<String, String> kept, List<Table> tables) throws IOException {
+  Concepts(Map<String, String> kept, List<Table> tables, Runnable rowRead) throws IOException {
     kept.forEach(
         (id, text) -> {
           List<String> parts = Splitter.on(BETWEEN).splitToList(text);
@@ -109,7 +115,10 @@ final class Concepts {
       table.read(
           List.of("concept_id", "vocabulary_id", "concept_code"),
           row -> packed(listedIn(row)),
-          (packed, _) -> all.add(packed));
+          (packed, _) -> {
+            all.add(packed);
+            rowRead.run();
+          });
     }
     zero = all.find(0);
     sharingCodes = all.sharingCodes();
@@ -171,7 +180,7 @@ final class Concepts {
 
   /** Whether a row of an earlier load may now have other codes. */
   boolean differFrom(Map<String, String> kept) throws IOException {
-    var earlier = new Concepts(kept, List.of());
+    var earlier = new Concepts(kept);
     return earlier.used.keySet().stream()
         .anyMatch(
             id ->
@@ -182,7 +191,7 @@ final class Concepts {
 
   /** The lowest id to which an earlier load gave another code. */
   Optional<Long> recodedSince(Map<String, String> kept) throws IOException {
-    var earlier = new Concepts(kept, List.of());
+    var earlier = new Concepts(kept);
     return earlier.used.keySet().stream()
         .filter(
             id ->

@@ -90,7 +90,7 @@ public final class OmopImport {
     boolean hadProviders = store.tables().contains(Providers.TABLE);
     var tables = new TableLoad(intake, Table.findAll(folder, TABLES, notation), TABLES);
     Map<String, String> keptConcepts = SharedRows.now(store, CONCEPTS);
-    var concepts = new Concepts(keptConcepts, conceptTables);
+    var concepts = new Concepts(keptConcepts, conceptTables, intake.progress()::rowRead);
     var kinds =
         new VisitKinds(
             concepts, ancestors, intake.visitMap().hierarchy(), SharedRows.now(store, VISIT_KINDS));
@@ -148,7 +148,7 @@ public final class OmopImport {
   private TableFormat earlierFormat(Providers providers, VisitMap visitMap, boolean hasPersons)
       throws IOException {
     providers.read(store, /* isBefore= */ true);
-    var concepts = new Concepts(SharedRows.before(store, CONCEPTS), List.of());
+    var concepts = new Concepts(SharedRows.before(store, CONCEPTS));
     var kinds =
         new VisitKinds(
             concepts, List.of(), VisitMap.NO_HIERARCHY, SharedRows.before(store, VISIT_KINDS));

@@ -13,6 +13,7 @@ import org.halvern.model.NameTable;
 import org.halvern.model.Ranges;
 import org.halvern.storage.PatientNumbers;
 import org.halvern.storage.PatientTable;
+import org.halvern.storage.StoreOptions;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.segment.RowBuffer;
 import org.halvern.storage.segment.SegmentWriter;
@@ -31,7 +32,7 @@ public final class BulkChunk implements AutoCloseable {
 
   private static final long MAX_NAME_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private final int usualRows;
+  private final StoreOptions options;
   private final RowBuffer rows = new RowBuffer(1 << 12);
   private final LongArrayList noKills = new LongArrayList(0);
   private NameTable names = new NameTable();
@@ -40,8 +41,8 @@ public final class BulkChunk implements AutoCloseable {
   private long nameBytes;
   private int[] numbers = new int[0];
 
-  public BulkChunk(int usualRows) {
-    this.usualRows = usualRows;
+  public BulkChunk(StoreOptions options) {
+    this.options = options;
   }
 
   public boolean isEmpty() {
@@ -53,13 +54,11 @@ public final class BulkChunk implements AutoCloseable {
     return rows.dictionaryBytes() + nameBytes;
   }
 
-  /** Whether to end here. A cut between patients keeps a sorted file's segments disjoint. */
   public boolean shouldEndBefore(Event event) {
     return rows.isOutOfRoom()
         || names.size() >= MAX_PATIENTS
         || nameBytes >= MAX_NAME_BYTES
-        || rows.size() >= usualRows + usualRows / 4
-        || (rows.size() >= usualRows && !event.patient().equals(lastName));
+        || options.endsSegment(rows.size(), !event.patient().equals(lastName));
   }
 
   public void add(Event event) {

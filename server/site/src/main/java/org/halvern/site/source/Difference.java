@@ -16,6 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.halvern.formats.EventSink;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
@@ -25,6 +26,7 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SupersededIds;
+import org.halvern.model.Background;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.site.proto.SourceChange;
@@ -32,6 +34,7 @@ import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.SourceRows;
+import org.halvern.storage.StoreOptions;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -45,7 +48,7 @@ public final class Difference implements Closeable {
 
   private static final int EVENTS_BETWEEN_PROGRESS = 1 << 18;
 
-  private static final int EVENTS_AT_ONCE = 3 * Pipeline.WORKERS * BATCH_EVENTS;
+  private static final int CACHED_EVENTS = 512;
 
   /** A load's events, and then null. */
   @FunctionalInterface
@@ -64,7 +67,7 @@ public final class Difference implements Closeable {
   private final Path folder;
   private final Predicate<Event> early;
   private final LongConsumer holds;
-  private final Spool added;
+  private final NewEvents added;
   private final Spool removed;
   private final Differences findings = new Differences();
   private final ObjectLongHashMap<String> removedByTable = new ObjectLongHashMap<>();
@@ -92,20 +95,20 @@ public final class Difference implements Closeable {
    *     are kept
    * @param holds is told the heap that the findings take, as they grow. It may refuse
    */
-  public Difference(LoadRequest request, Path folder, Predicate<Event> early, LongConsumer holds)
+  public Difference(
+      LoadRequest request,
+      Path folder,
+      StoreOptions options,
+      Predicate<Event> early,
+      LongConsumer holds)
       throws IOException {
 
     this.holds = holds;
     this.early = early;
     this.folder = folder;
     this.request = request;
-    added = new Spool(folder);
-    try {
-      removed = new Spool(folder);
-    } catch (IOException e) {
-      added.close();
-      throw e;
-    }
+    added = new NewEvents(folder, options);
+    removed = new Spool(folder);
   }
 
   /** Reads the whole load. Refuses it for what {@code --yes} does not override. */
@@ -218,9 +221,9 @@ public final class Difference implements Closeable {
     return addedCount;
   }
 
-  /** The new events that were kept. */
-  public EventSource added() throws IOException {
-    return added.read();
+  /** The new events that were kept, a segment's worth in each. */
+  public List<Spool> added() {
+    return added.pieces();
   }
 
   /** Events that have the ids of the source's rows that go. */
@@ -255,25 +258,44 @@ public final class Difference implements Closeable {
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
       throws IOException {
-    if (shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy()) {
-      // With no look-ups, comparing costs less than handing the events to a third core would.
-      EventRelay.passAll(
-          load,
-          "compare-load",
-          (first, events) -> collect(BatchComparison.of(first, events, shared), progress));
-      return;
-    }
+    // With no look-ups one core compares all, and few events need be on their way.
+    boolean isQuick =
+        shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy();
+    int workers = isQuick ? 1 : Pipeline.WORKERS;
+    int size = isQuick ? CACHED_EVENTS : BATCH_EVENTS;
     try (var pipeline =
         new Pipeline<BatchComparison>(
-            "compare-load", EVENTS_AT_ONCE, batch -> collect(batch, progress))) {
-      EventRelay.forEachBatch(
+            "compare-load",
+            workers,
+            3L * workers * BATCH_EVENTS,
+            batch -> collect(batch, progress))) {
+      forEachBatch(
           load,
-          BATCH_EVENTS,
+          size,
           (first, events) ->
               pipeline.add(events.size(), () -> BatchComparison.of(first, events, shared)));
       pipeline.finish();
     }
     collect(BatchComparison.ofPostponed(findings, shared), progress);
+  }
+
+  private interface Batches {
+    void accept(long first, List<Event> events) throws IOException;
+  }
+
+  private static void forEachBatch(Events load, int size, Batches sink) throws IOException {
+    long first = 0;
+    List<Event> events = new ArrayList<>(size);
+    for (Event event = load.next(); event != null; event = load.next()) {
+      events.add(event);
+      if (events.size() == size) {
+        sink.accept(first, events);
+        first += size;
+        events = new ArrayList<>(size);
+        Background.giveWay();
+      }
+    }
+    sink.accept(first, events);
   }
 
   private void collect(BatchComparison batch, Progress progress) {
@@ -386,7 +408,7 @@ public final class Difference implements Closeable {
     write(removed, Event.retraction(row.event().id(), 1));
   }
 
-  static void write(Spool spool, Event event) {
+  static void write(EventSink spool, Event event) {
     try {
       spool.write(event);
     } catch (IOException e) {

@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventSource;
+import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.Doubts;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
@@ -23,6 +25,7 @@ import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceCorrections;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.model.Background;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -35,7 +38,6 @@ import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.Difference;
-import org.halvern.site.source.EventRelay;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;
@@ -64,6 +66,7 @@ import org.slf4j.LoggerFactory;
 public final class BulkLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BulkLoader.class);
   private static final int EVENTS_BETWEEN_ROOM_CHECKS = 1 << 18;
+  private static final int EVENTS_BETWEEN_PAUSES = 1 << 10;
   private static final int MAX_NAMES_SHOWN = 50;
 
   /** The heap that a file's events may take and still be logged as a write, with no budget. */
@@ -265,7 +268,8 @@ public final class BulkLoader {
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
-                  new Difference(request, folder, bulk::addInMemory, inTurn::holdFindings)) {
+                  new Difference(
+                      request, folder, options, bulk::addInMemory, inTurn::holdFindings)) {
             bulk.chargeTo(room::holdWritten);
             EventStore store = state.contents().store();
             difference.find(
@@ -283,7 +287,7 @@ public final class BulkLoader {
             difference.describeIn(change);
             return erasingNamesIfRefused(
                 () -> {
-                  build(bulk, difference, steps);
+                  build(bulk, request, difference, steps);
                   // Other replicas may have staged loads meanwhile. From here on this one counts as
                   // they do.
                   reserve(room, difference.addedCount());
@@ -460,20 +464,40 @@ public final class BulkLoader {
     return new BulkWriter(folder.resolve(FILES), numbers, options);
   }
 
-  private void build(BulkWriter bulk, Difference difference, LoadProgress.Steps steps)
+  private void build(
+      BulkWriter bulk, LoadRequest request, Difference difference, LoadProgress.Steps steps)
       throws IOException {
     try (bulk) {
       difference.removed().transferTo(event -> bulk.remove(event.id()));
-      EventRelay.passAll(
-          steps.counting(difference.added()::next),
-          "build-load",
-          (first, events) -> {
-            events.forEach(bulk::add);
-            if (first % EVENTS_BETWEEN_ROOM_CHECKS < events.size()) {
-              requireRoom();
-            }
-          });
+      List<BulkWriter.Piece> pieces =
+          difference.added().stream()
+              .<BulkWriter.Piece>map(piece -> action -> drain(piece, steps, action))
+              .toList();
+      if (request.order().kind() == LoadOrder.Kind.EVENTS) {
+        // A file may be sorted by anything, so its later pieces may take far more heap.
+        pieces.forEach(piece -> piece.forEach(bulk::add));
+      } else {
+        bulk.addAll(pieces);
+      }
       bulk.finish();
+    }
+  }
+
+  private void drain(Spool piece, LoadProgress.Steps steps, Consumer<Event> action) {
+    try (piece) {
+      Difference.Events events = steps.counting(piece.read()::next);
+      long count = 0;
+      for (Event event = events.next(); event != null; event = events.next()) {
+        action.accept(event);
+        if (count % EVENTS_BETWEEN_ROOM_CHECKS == 0) {
+          requireRoom();
+        }
+        if (++count % EVENTS_BETWEEN_PAUSES == 0) {
+          Background.giveWay();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

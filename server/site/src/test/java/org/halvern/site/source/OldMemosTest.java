@@ -45,7 +45,8 @@ final class OldMemosTest {
 
     try (EventStore store =
             EventStore.create(folder.resolve("store"), new StoreOptions(16, 256, 1 << 20, false));
-        var difference = new Difference(request, folder, _ -> false, _ -> {})) {
+        var difference =
+            new Difference(request, folder, StoreOptions.defaults(), _ -> false, _ -> {})) {
       var _ =
           store.apply(
               1,

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.halvern.model.Event;
@@ -127,22 +128,28 @@ class EventStreamTest {
     }
   }
 
+  /** A stream of one block, with one byte changed and valid checksums. */
+  static byte[] damaged(byte[] whole, Random random, IntSupplier newByte) {
+    ByteBuffer stream = ByteBuffer.wrap(whole);
+    int length = stream.getInt(5);
+    stream.put(9 + random.nextInt(length), (byte) newByte.getAsInt());
+    CRC32C checksum = new CRC32C();
+    checksum.update(whole, 5, 4 + length);
+    stream.putInt(9 + length, (int) checksum.getValue());
+    checksum.update(new byte[4]);
+    stream.putInt(17 + length, (int) checksum.getValue());
+    return whole;
+  }
+
   @Test
   void damageBehindValidChecksumsGivesValidEventsOrARefusal() {
     Random random = new Random(1);
     int refused = 0;
     for (int trial = 0; trial < 20_000; trial++) {
-      ByteBuffer stream = ByteBuffer.wrap(EventStream.encode(EXAMPLE));
-      int length = stream.getInt(5);
-      stream.put(9 + random.nextInt(length), (byte) random.nextInt());
-      CRC32C checksum = new CRC32C();
-      checksum.update(stream.array(), 5, 4 + length);
-      stream.putInt(9 + length, (int) checksum.getValue());
-      checksum.update(new byte[4]);
-      stream.putInt(17 + length, (int) checksum.getValue());
+      byte[] stream = damaged(EventStream.encode(EXAMPLE), random, random::nextInt);
       List<Event> events;
       try {
-        events = EventStream.decode(stream.array());
+        events = EventStream.decode(stream);
       } catch (Refusal e) {
         refused++;
         continue;

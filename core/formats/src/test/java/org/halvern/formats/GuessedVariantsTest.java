@@ -6,13 +6,11 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -45,18 +43,12 @@ class GuessedVariantsTest {
     var random = new Random(1);
     int refused = 0;
     for (int trial = 0; trial < 10_000; trial++) {
-      var stream =
-          ByteBuffer.wrap(encode(Stream.generate(() -> any(random, 2, 2)).limit(6).toList(), 1));
-      int length = stream.getInt(5);
-      stream.put(9 + random.nextInt(length), (byte) random.nextInt(1 << random.nextInt(9)));
-      var checksum = new CRC32C();
-      checksum.update(stream.array(), 5, 4 + length);
-      stream.putInt(9 + length, (int) checksum.getValue());
-      checksum.update(new byte[4]);
-      stream.putInt(17 + length, (int) checksum.getValue());
+      byte[] whole = encode(Stream.generate(() -> any(random, 2, 2)).limit(6).toList(), 1);
+      byte[] stream =
+          EventStreamTest.damaged(whole, random, () -> random.nextInt(1 << random.nextInt(9)));
       List<Event> events;
       try {
-        events = EventStream.decode(stream.array());
+        events = EventStream.decode(stream);
       } catch (Refusal _) {
         refused++;
         continue;

@@ -45,5 +45,5 @@ Temporary files peaked at 1,805 MiB, for 677 MiB at the site and 634 of kept row
 - **The roofline.** A row costs 26 µs, so 8 busy cores would give 310,000 a second. They are busy for two thirds of the time. One thread decodes an upload and one buffers it, and the site ends that about 25 s after the command. A stream's writers are independent, so they could be decoded apart.
 - **500,000 a second** needs 16 µs a row. The profile is flat, with no step over a tenth. It would take rows that never become objects between the file and the segment.
 - **Deltas.** One of 2% of the patients took 12 s and 42 CPU seconds, with a concept table of 236,000 rows. That is a tenth of the first load, and not a fiftieth. Much of it is compiling; each patient is also settled twice, and the site decodes each of their rows. Athena's whole tables add about 20 CPU seconds to any load.
-- **Full sites.** A locator's false hits still make a load read much of the index of ids. Those reads now run a segment to a thread, in the file's order, but their number grows with the site. This was not timed.
+- **Full sites.** A locator's false hits still make a load read much of the index of ids. Those reads now run a segment to a thread, in the file's order, but their number grows with the site. Checking 10 million new ids took 0.2 s at an empty store, 2.3 s at one of 400 million rows, and 4.6 s with the page cache dropped. An earlier measurement of the old code gave 0.4, 4.9 and 13.9. A whole load into such a site was not timed.
 - **FHIR** is the slowest format, at 39 µs of the command a resource. A quarter of its samples are for keeping them.

@@ -102,7 +102,7 @@ public final class Forms {
 
   private Run run(Shape shape, String text, String form, int parts) {
     ParsedQuery query = ParsedQuery.parse(text);
-    var stages = form.matches("attrition|page") ? query.stages().stream().map(Stage::cohort).toList() : List.of(query.query().cohort());
+    var stages = form.matches("attrition|page|export") ? query.stages().stream().map(Stage::cohort).toList() : List.of(query.query().cohort());
     Planner.Output output = switch (form) {
       case "count", "attrition", "members" -> Planner.Output.NONE;
       case "index" -> Planner.Output.INDEX;

@@ -23,6 +23,7 @@ import org.halvern.match.wire.Ask;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
+import org.halvern.testkit.ListTimelines;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,7 @@ class SummariesTest {
   private Findings runPage(String query, Strategy strategy) {
     MemoryNetwork network = new MemoryNetwork(events);
     network.chooser = (_, _, _) -> strategy;
+    network.stores = (_, store) -> ((ListTimelines) store).allRare();
     return network.run(
         MemoryNetwork.plan(ParsedQuery.parse(query), true, Planner.Output.BREAKDOWN), Set.of());
   }
@@ -128,6 +130,19 @@ class SummariesTest {
 
     add("b", "C", 10 * DAY);
     assertThat(Breakdowns.found(runPage(query, early))).containsEntry("YEAR 2021", 1L);
+  }
+
+  @Test
+  void whoeverCountsOnlyForAttritionSendsNoExit() {
+    add("a", "A", 0);
+    add("b", "B", DAY);
+    add("b", "EXIT", 9 * DAY);
+    Findings findings =
+        runPage(
+            "\"A\" THEN WITHIN 2 DAYS \"B\" THEN \"C\" LASTING UNTIL THE NEXT \"EXIT\"",
+            Strategy.DIRECT);
+    assertThat(findings.stageCounts()).startsWith(1L, 1L, 0L);
+    assertThat(findings.total(Findings.Round::instants)).as("A and B").isEqualTo(2);
   }
 
   @Test

@@ -188,7 +188,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   Ask summaryAsk(Unit unit) {
     boolean isWhole = summary == Ask.Kind.EXACT || summary == Ask.Kind.COARSE;
     return isWhole && checks && lead == Unit.NONE && unit.firstGoals() > 0
-        ? new Ask(summary, lead, true)
+        ? new Ask(summary, lead, Ask.Serves.FIRST_GOALS)
         : ask(summary, unit);
   }
 

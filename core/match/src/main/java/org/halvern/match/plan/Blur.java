@@ -73,7 +73,9 @@ public final class Blur {
       for (Guard guard : step.guards()) {
         if (guard instanceof Guard.Around around) {
           (Chain.forbids(guard) ? negated : required).add(around.offsets());
-        } else if (!(guard instanceof Guard.Between)) {
+        } else if (!(guard instanceof Guard.Between
+            || (guard instanceof Guard.Age age
+                && age.turns() != Guard.Age.Turns.AT_TIME_OF_BIRTH))) {
           return 0;
         }
       }
@@ -142,11 +144,15 @@ public final class Blur {
     Wanted wanted = new Wanted(op, upper, role);
     Integer known = bounds.get(wanted);
     if (known == null) {
-      ops.add(bound(ops.get(op), upper, role));
-      known = ops.size() - 1;
+      known = add(bound(ops.get(op), upper, role));
       bounds.put(wanted, known);
     }
     return known;
+  }
+
+  private int add(Op op) {
+    ops.add(op);
+    return ops.size() - 1;
   }
 
   private Op bound(Op op, boolean upper, Role role) {
@@ -196,17 +202,23 @@ public final class Blur {
               bound(low, !upper, Role.LOW),
               bound(high, upper, Role.HIGH),
               atLeast);
+      case Op.Some some ->
+          new Op.Some(
+              some.atLeast(), some.tests().stream().map(test -> bound(test, upper)).toList());
+      // The ranks of births are never blurred, but the times that a birthday is compared with are.
+      case Op.Birthday(int birth, int years, Guard.Age.Turns turns) ->
+          new Op.Plus(
+              add(new Op.Birthday(bound(birth, upper), years, turns)), upper ? slack : -slack);
+      case Op.OwnDate _ ->
+          new Op.Plus(add(new Op.Own(false)), (upper ? 1 : -2) * Times.SECONDS_PER_DAY);
       case Op.Not not -> new Op.Not(bound(not.test(), !upper));
       case Op.Union _,
           Op.Join _,
           Op.United _,
           Op.Clip _,
           Op.AfterEnd _,
-          Op.OwnDate _,
           Op.Cover _,
-          Op.Birthday _,
-          Op.NarrowCount _,
-          Op.Some _ ->
+          Op.NarrowCount _ ->
           throw new IllegalArgumentException("only a plain chain can be blurred");
     };
   }

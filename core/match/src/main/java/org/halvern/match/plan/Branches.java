@@ -1,6 +1,7 @@
 package org.halvern.match.plan;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import org.halvern.model.query.Pattern;
 
@@ -21,6 +22,38 @@ final class Branches {
       case Pattern.Sequence _, Pattern.Spanned _ -> multiplied(pattern);
       default -> List.of(pattern);
     };
+  }
+
+  /**
+   * Nested patterns, each a branch of one stage after another.
+   *
+   * @param firstStage the number of that of the first pattern
+   */
+  record Line(int firstStage, List<Pattern> patterns) {
+    int nextStage() {
+      return firstStage + patterns.size();
+    }
+  }
+
+  /** Lines that together hold every branch of every stage. */
+  static List<Line> linesThrough(List<Pattern> stages) {
+    List<Line> lines = new ArrayList<>();
+    for (int number = 0; number < stages.size(); number++) {
+      int stage = number;
+      for (Pattern branch : of(stages.get(stage))) {
+        Chain chain = Chain.of(branch);
+        lines.stream()
+            .filter(
+                line ->
+                    line.nextStage() == stage
+                        && chain.beginsWith(Chain.of(line.patterns.getLast())))
+            .findFirst()
+            .ifPresentOrElse(
+                line -> line.patterns.add(branch),
+                () -> lines.add(new Line(stage, new ArrayList<>(List.of(branch)))));
+      }
+    }
+    return lines;
   }
 
   private static List<Pattern> multiplied(Pattern pattern) {

@@ -4,7 +4,15 @@ import java.util.List;
 
 /** A cohort, in terms of its units' goals. */
 public sealed interface Formula {
-  record Met(int unit, int goal) implements Formula {}
+  /**
+   * @param isSpare whether it adds no member to the branches beside it, and only makes some certain
+   *     while a site is missing
+   */
+  record Met(int unit, int goal, boolean isSpare) implements Formula {
+    public Met(int unit, int goal) {
+      this(unit, goal, false);
+    }
+  }
 
   record Any(List<Formula> branches) implements Formula {}
 

@@ -73,6 +73,18 @@ public record Leaf(
     return equals(new Leaf(selector, Clock.TIME, extent, Ends.NONE, Key.NONE, false, Dates.SHOWN));
   }
 
+  /** As a blurred summary holds it: with no local dates, and the ranks of births as exact rows. */
+  public Leaf blurred() {
+    return new Leaf(
+        selector,
+        clock,
+        extent,
+        ends,
+        clock == Clock.BIRTH_RANK ? Key.EVENT : key,
+        visits,
+        Dates.NONE);
+  }
+
   /** Whether its rows are distinct starts and nothing more. */
   public boolean isPlain() {
     return ends == Ends.NONE && key == Key.NONE && !visits && dates == Dates.NONE;

@@ -11,8 +11,8 @@ import org.halvern.model.Keys;
 /**
  * Gives blurred instants times. A cell that one site has to itself gives its first seconds to that
  * site's instants, in their order. Where two sites share a cell its order is unknown: any instant
- * may be at any place, and none is sure. Those come after its {@link Blur#sureSeconds}, by which
- * they are known.
+ * may be at any place, and usually none is sure. Those come after its {@link Blur#sureSeconds}, by
+ * which they are known.
  */
 final class BlurredCells {
   /** Added to the channel of each of a record's {@link Entries} but the first in its cell. */
@@ -78,6 +78,9 @@ final class BlurredCells {
     if (first + instants > seconds) {
       first = 0;
       unsure[lane] = 1;
+    } else if (channels.cardinality() == 1) {
+      // Whichever comes first is of that channel. A birth that each site records is such a cell.
+      placed.add(Entries.of(lane, start, channels.nextSetBit(0)));
     }
     scratch.charge(instants * channels.cardinality());
     Scratch.checkFits(placed.size() + instants * channels.cardinality());

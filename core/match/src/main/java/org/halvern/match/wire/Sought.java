@@ -17,14 +17,19 @@ public record Sought(List<Integer> goals, List<Integer> outputs, int starts, int
     if (ask.firstGoalsOnly()) {
       return new Sought(goals.subList(0, unit.firstGoals()), List.of(), Unit.NONE, Unit.NONE);
     }
-    boolean isRough =
-        ask.kind() == Ask.Kind.COARSE
-            || (unit.isRough() && ask.kind() != Ask.Kind.EXACT && ask.kind() != Ask.Kind.SAMPLE);
-    return new Sought(
-        goals,
-        isRough ? List.of() : unit.outputs(),
-        isRough ? unit.starts() : Unit.NONE,
-        ask.kind() == Ask.Kind.EARLY ? unit.horizon() : Unit.NONE);
+    int horizon = ask.kind() == Ask.Kind.EARLY ? unit.horizon() : Unit.NONE;
+    if (ask.serves() == Ask.Serves.GOALS) {
+      return new Sought(goals, List.of(), Unit.NONE, horizon);
+    }
+    boolean hasOutputs =
+        switch (ask.kind()) {
+          case ALONE, SAMPLE, EXACT -> true;
+          case STRETCHES, INTERLEAVED, EARLY, UNDATED -> !unit.isRough();
+          case CHECK, LEAD, COARSE, PERSON -> false;
+        };
+    return hasOutputs
+        ? new Sought(goals, unit.outputs(), Unit.NONE, horizon)
+        : new Sought(goals, List.of(), unit.starts(), horizon);
   }
 
   List<Integer> roots() {

@@ -128,8 +128,11 @@ public final class SummaryReader {
     Supplier<Rows[]> channels = Suppliers.memoize(this::split);
     IdentityHashMap<Rows, Rows> sure = new IdentityHashMap<>();
     return (select, _) -> {
-      Rows rows = channels.get()[form.channelOf(select)];
-      return cells == null || select.possible() ? rows : sure.computeIfAbsent(rows, cells::sure);
+      int channel = form.channelOf(select);
+      Rows rows = channels.get()[channel];
+      return cells == null || select.possible() || !form.channels.get(channel).isPlain()
+          ? rows
+          : sure.computeIfAbsent(rows, cells::sure);
     };
   }
 

@@ -38,6 +38,7 @@ public final class SummaryWriter {
   private final int[] nextRows;
   private final LongIntHashMap visitNumbers = new LongIntHashMap();
   private long times;
+  private long cells;
 
   public SummaryWriter(Form form, List<Rows> channels, int lanes, Scratch scratch) {
     this.form = form;
@@ -75,7 +76,12 @@ public final class SummaryWriter {
     return new Rows(entries, rows.size);
   }
 
-  /** How many distinct times of events have been written, exact or blurred. */
+  /** How many distinct blurred times have been written. */
+  public long cells() {
+    return cells;
+  }
+
+  /** The same of exact ones. */
   public long times() {
     return times;
   }
@@ -171,7 +177,7 @@ public final class SummaryWriter {
       cellCount += -cells >>> 63;
       last = time;
     }
-    times += cellCount;
+    this.cells += cellCount;
     return at;
   }
 }

@@ -14,12 +14,12 @@ Each line has a hash of the whole answer. After every change the hashes were com
 
 ## What each change gains
 
-The first two rows of figures come from an earlier trial of the same changes, on the same stores.
+Figures marked so come from an earlier trial of the same changes, on the same stores.
 
 | The page's request, by the shapes' weights | Core-seconds | MB from sites | MB of members |
 | --- | --- | --- | --- |
 | 0.3.0, in that trial | 54 | 242 | 60 |
-| Dates as keys | 16 | 242 | 60 |
+| Dates as keys, in that trial | 16 | 242 | 60 |
 | One unit, rough indexes and tallies in the parts | 12 in that trial, and 17.0 against 63.8 in ours | 157 | 0 |
 | [The search](searching-a-chain.md) | 14.3 | 156 | 0 |
 | The count, for comparison | 7.5 | 52 | 0 |
@@ -33,6 +33,22 @@ So the instants of each shift are read as keys, from rollups too. Exports and `A
 
 **Tallies in the parts.** Every member's name went to the coordinator, which counted them on one thread: 925 MB and 7 s for a cohort of everyone. Now each range returns `Cell`s, which add up.
 A cell has a table, a label, a count, a sum and a fingerprint. Person-time uses the sum. A row of Table 1 or a histogram by day is one more table, filled in `RangeMerge.report` from one more of the unit's outputs.
+
+## On the kept-back shapes
+
+They ran once all of this and of [the search](searching-a-chain.md) was built, on a quiet machine of 32 cores: `Forms` with `-DkeptBack=true -Dthreads=12 -Dwarm=2` on 225,000 patients.
+The builds took turns, three runs each. The first of 0.3.0 was stopped at our limit of 110 s, and gave no figures. The new build also has the fitted codes. No answers were compared in these runs, and they leave out the network.
+
+| Core-seconds, by the shapes' weights | 0.3.0 | Now |
+| --- | --- | --- |
+| The page's request | 114, 101 | 18.8, 16.6, 16.0 |
+| The same, everyday shapes | 10.2, 8.6 | 6.5, 5.7, 5.9 |
+| The same, the dearest shape | 6,419, 6,232 | 185, 179, 168 |
+| The count | 13.3, 10.3 | 12.5, 11.5, 10.7 |
+| The same, the dearest shape | 170, 121 | 151, 158, 171 |
+| MB from sites: page; count | 269; 91 | 136; 75 |
+
+So the page's request costs a sixth of what it did, and 1.5 times its count. A tenth would need cheaper counts, which did not move.
 
 ## Births: when to ask
 

@@ -89,3 +89,7 @@ Measured on a shared machine at a load of 30 to 60, with `TrendScale.java`, for 
 | The gateway's table, with 4 GB of heap | 135 MiB and 5 s for 60 sites; 147 MiB and 12 s for 300 |
 | One answer's notes, for 3 or 50 codes | 0.03 to 0.3 ms at 60 sites; 0.07 to 0.7 ms at 300 |
 | For a list of the 10,000 commonest codes | 12 to 20 ms. A blurred one took 69 ms when each code was worded by itself |
+
+## A fading feed, for a blurred token
+
+A test failed in some runs only. Its feed had 60, 30, 13 and 7 patients a month. With a secret number of 11 to 13, the fourth month counts as empty, and the feed looked cut off. So a feed that lost a third in each of its last two crowded months now counts as fading. The test has 40 such codes, so that no lucky secret can hide this again.

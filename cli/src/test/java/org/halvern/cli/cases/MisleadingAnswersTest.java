@@ -52,9 +52,10 @@ class MisleadingAnswersTest {
       monthly(site, "LAB:new", odd ? PATIENTS : 0, 7, 12);
       for (int code = 0; code < CODES; code++) {
         monthly(site, "PANEL:" + code, 16, 1, odd ? 6 : 12);
-      }
-      for (int month = 1; month <= 12; month++) {
-        monthly(site, "FADES", odd ? PATIENTS * 2 / (month * month) : PATIENTS, month, month);
+        for (int month = 1; month <= 12; month++) {
+          monthly(
+              site, "FADES:" + code, odd ? PATIENTS * 2 / (month * month) : PATIENTS, month, month);
+        }
       }
       monthly(site, odd ? "LOCAL" : "USUAL", PATIENTS, 3, 3);
       monthly(site, "SEVEN_AT_C", odd ? 7 : PATIENTS, 3, 3);
@@ -168,8 +169,11 @@ class MisleadingAnswersTest {
 
   @Test
   void aFeedThatIsLateOrFadesOrIsRecodedOrIsOfAFewIsNotSilent() {
-    for (String code : List.of("VISIT", "ONE_MONTH_LATE", "FADES", "LAB:*", "THREE_PATIENTS")) {
+    for (String code : List.of("VISIT", "ONE_MONTH_LATE", "LAB:*", "THREE_PATIENTS")) {
       assertThat(both(without(code))).as(code).containsOnly("");
+    }
+    for (int code = 0; code < CODES; code++) {
+      assertThat(both(without("FADES:" + code))).containsOnly("");
     }
   }
 

@@ -115,7 +115,10 @@ final class MonthlyTotals {
             Arrays.stream(crowdSizes, last + 1 - Trends.RECENT_MONTHS, last + 1).sum());
     for (int at = steady.length - 1, crowd = LEAST_CROWD; at >= 0 && crowd <= LARGEST_CROWD; ) {
       if (crowdSizes[steady[at]] >= crowd) {
-        boolean isCutOff = isRegular(steady, at, crowd) && fallsSharplyAfter(steady[at], crowd);
+        boolean isCutOff =
+            isRegular(steady, at, crowd)
+                && !fadesUntil(steady[at])
+                && fallsSharplyAfter(steady[at], crowd);
         trend.addLastCrowded(isCutOff ? steady[at] : -steady[at]);
         crowd++;
       } else {
@@ -143,6 +146,12 @@ final class MonthlyTotals {
             .map(back -> last - back)
             .mapToLong(crowded)
             .sum();
+  }
+
+  /** A fading feed ends as abruptly as a cut one, once months without a crowd count as empty. */
+  private boolean fadesUntil(int last) {
+    return IntStream.of(last - 1, last)
+        .allMatch(month -> 3L * events[month] <= 2L * events[month - 1]);
   }
 
   private boolean isRegular(int[] steady, int at, int crowd) {

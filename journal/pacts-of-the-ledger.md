@@ -88,7 +88,10 @@ A model that had written none of it lost an acknowledged pin with one rollback, 
 The argument shows that the *next* leader has every acknowledged entry. It only asserts that D is then overwritten, and nothing ensures that: a rollback lets terms fall.
 In step 2 a read also showed a definition whose saving was refused, and that version later had another text. Rule 2 covers entries, and reads are none.
 
-Its own tests, CI's fault runs and two new seeds of the checker had all passed. A next attempt must make every election honour what the pact's holders have applied, hold reads to the pact too, and go through a model checker first.
+A second run lost a pin in another way. A replica that had been told of the pact's end lost its `ledger-seen`, and still counted for its site in rule 4. Release 0.3.0 loses nothing in either sequence.
+By reading, the new wait is also wider than stated: U may fail at any time before D returns.
+
+Its own tests, CI's fault runs and four new seeds of the checker had all passed. A next attempt must make every election honour what the pact's holders have applied, hold reads to the pact too, count no replica that may have forgotten, and go through a model checker first.
 
 ## Two limits that stay
 

@@ -14,7 +14,7 @@ public class Break {
   static boolean pin(String n,String id,int s) throws Exception { return within(s,()->c.http(n,"PUT","/v1/admin/pins/"+id,"{}").statusCode()==200); }
   static void verdict(String id,boolean acked) throws Exception { String[] b={""}; boolean ok=within(50,()->{ for(String n:LEDGERS) if(leads(n)){var r=c.http(n,"GET","/v1/admin/ledger",""); b[0]=r.body(); return r.statusCode()==200;} return false;}); Thread.sleep(2000); show("end"); say("RESULT acked="+acked+" ledgerAnswers="+ok+" pinPresent="+b[0].contains("\"snapshot\":\""+id)+" "+b[0]); }
   static void begin(int replicas) throws Exception {
-    c=new LedgerCluster(Files.createTempDirectory(Path.of("/work/scratch/review"),"run"),List.of("a","b"),replicas,LedgerNode.Timing.PROMISED);
+    c=new LedgerCluster(Files.createTempDirectory("run"),List.of("a","b"),replicas,LedgerNode.Timing.PROMISED);
     c.site("a").write(); D=others(c.leader()).getFirst();
     await(()->LEDGERS.stream().allMatch(n->tm(n).getCounts()));
     c.isolate(D); Thread.sleep(3000); await(()->answers(GATEWAY)); await(()->answers(GATEWAY));

@@ -184,7 +184,7 @@ public final class Reporter {
     Enrolment next = Enrolments.at(standing);
     byte[] entry = Commands.encode(Command.newBuilder().setEnrolment(next.toByteString()));
     replica.await(replica.propose(entry, EventWriter.TIMEOUT).mark(), EventWriter.TIMEOUT);
-    SiteReport progress = state.contents().progress();
+    SiteReport progress = state.contents().reportable();
     Standing answer = send(progress).join();
     if (!progress.isEnrolledAt(answer)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is being rebuilt");

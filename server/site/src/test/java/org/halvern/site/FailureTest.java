@@ -103,9 +103,16 @@ class FailureTest {
     cluster.fullDisks.addAll(leaders);
     Deadline promised = Deadline.after(Duration.ofSeconds(5));
     follower.write(event("e2", 1, "p1")).expect(200);
+    // A successor may hand over in turn, and one look at each node can miss a moving lead.
+    List<String> next = leaders();
+    while ((next.size() != 2 || next.stream().anyMatch(leaders::contains)) && !promised.passed()) {
+      Thread.sleep(10);
+      next = leaders();
+    }
+    follower.write(event("e3", 1, "p1")).expect(200);
 
     assertThat(promised.passed()).isFalse();
-    assertThat(leaders()).hasSize(2).doesNotContainAnyElementsOf(leaders);
+    assertThat(next).hasSize(2).doesNotContainAnyElementsOf(leaders);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.halvern.model;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -10,9 +11,10 @@ import java.util.Map;
  * @param sites the numbers of each site's patients, by range and rank. It lacks a site that the
  *     snapshot marks as unknown, which may know anyone.
  * @param names each range's, by number
+ * @param mask the patients who have withdrawn
  */
 public record Directory(
-    Map<String, RangeLists.View> sites, RangeLists.View everyone, List<NameList> names) {
+    Map<String, RangeLists.View> sites, RangeLists.View everyone, List<NameList> names, Mask mask) {
   /** Starts the name of a place whose patient was erased, or that never had one. */
   static final byte NOBODY = (byte) 0xFF;
 
@@ -22,8 +24,33 @@ public record Directory(
    * @param hash over its first {@code pages} pages, and the places in sites' logs that they are
    *     from
    * @param erasures changes whenever a name is blanked
+   * @param withdrawals those that held when the snapshot was last handed out
+   * @param hidesOthers whether other patients were hidden when the snapshot was made
    */
-  public record Place(long pages, long hash, long erasures) {}
+  public record Place(
+      long pages, long hash, long erasures, Withdrawals.Id withdrawals, boolean hidesOthers) {
+    public Place(long pages, long hash, long erasures) {
+      this(pages, hash, erasures, Withdrawals.Id.NONE, false);
+    }
+  }
+
+  /** Takes the withdrawn out of a set of a range's first so many patients. */
+  @FunctionalInterface
+  public interface Mask {
+    void apply(int range, long[] patients, int count);
+  }
+
+  /** A new set of bits: the range's patients who have not withdrawn. No answer may have another. */
+  public long[] shown(int range) {
+    int count = everyone.counts()[range];
+    long[] patients = new long[Math.ceilDiv(count, Long.SIZE)];
+    Arrays.fill(patients, -1L);
+    if (count > 0) {
+      patients[patients.length - 1] >>>= -count;
+    }
+    mask.apply(range, patients, count);
+    return patients;
+  }
 
   /** The pseudonym, in UTF-8. */
   public byte[] name(int range, int patient) {

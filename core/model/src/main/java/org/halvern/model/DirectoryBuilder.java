@@ -21,6 +21,10 @@ public final class DirectoryBuilder {
   private final List<NameTable> tables =
       Stream.generate(() -> new NameTable(SHARD_BITS)).limit(Ranges.COUNT).toList();
   private final List<NameList> names = tables.stream().map(NameTable::names).toList();
+  private final List<HiddenPatients> hidden =
+      IntStream.range(0, Ranges.COUNT)
+          .mapToObj(range -> new HiddenPatients(range, names.get(range)))
+          .toList();
   private final RangeLists everyone = new RangeLists();
   private final int[] counts = new int[Ranges.COUNT];
 
@@ -80,6 +84,16 @@ public final class DirectoryBuilder {
 
   /** Of the first so many patients, who must include all those of the sites. */
   public Directory build(Map<String, RangeLists.View> sites, int patientCount) {
-    return new Directory(Map.copyOf(sites), everyone.view(patientCount), names);
+    return build(sites, patientCount, Withdrawals.NONE);
+  }
+
+  public Directory build(
+      Map<String, RangeLists.View> sites, int patientCount, Withdrawals withdrawals) {
+    Directory.Mask mask =
+        withdrawals.id().whoIsHidden() == 0
+            ? (_, _, _) -> {}
+            : (range, patients, count) ->
+                hidden.get(range).removeFrom(patients, count, withdrawals);
+    return new Directory(Map.copyOf(sites), everyone.view(patientCount), names, mask);
   }
 }

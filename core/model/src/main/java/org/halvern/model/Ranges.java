@@ -22,7 +22,15 @@ public final class Ranges {
   public static int of(byte[] name) {
     return isErased(name)
         ? HexFormat.fromHexDigits(new String(name, 1, ERASED_BYTES - 1, UTF_8))
-        : Hashing.murmur3_32_fixed().hashBytes(name).asInt() & (COUNT - 1);
+        : ofHash(hash(name));
+  }
+
+  static int hash(byte[] name) {
+    return Hashing.murmur3_32_fixed().hashBytes(name).asInt();
+  }
+
+  static int ofHash(int hash) {
+    return hash & (COUNT - 1);
   }
 
   /**

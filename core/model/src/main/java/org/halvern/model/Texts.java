@@ -34,6 +34,16 @@ public final class Texts {
     return isNormal(name) && isNormal(name.substring(startOfLocalId(name)));
   }
 
+  /** The stored spelling of a pseudonym. */
+  public static String normalName(String name) {
+    if (isNormalName(name)) {
+      return name;
+    }
+    String whole = composed(PADDING.trimFrom(name));
+    int start = startOfLocalId(whole);
+    return whole.substring(0, start) + composed(PADDING.trimFrom(whole.substring(start)));
+  }
+
   /** 0 for a pseudonym of the network. */
   public static int startOfLocalId(String name) {
     return name.startsWith(LOCAL_PREFIX) ? name.indexOf(':', LOCAL_PREFIX.length()) + 1 : 0;

@@ -1,6 +1,8 @@
 package org.halvern.model;
 
 import com.google.common.collect.ImmutableSortedMap;
+import java.time.LocalDate;
+import java.util.Optional;
 
 /**
  * A consistent cut: a version for every site, by site name.
@@ -10,6 +12,7 @@ import com.google.common.collect.ImmutableSortedMap;
  * @param rules the version of the query rules that it keeps: 0 if release 0.1.0 made it, and 1 if
  *     0.2.0 did
  * @param directory the state of the ledger's directory that names its patients
+ * @param date the UTC day on which it was made, unless a release up to 0.3.0 made it
  */
 public record Snapshot(
     String id,
@@ -17,7 +20,8 @@ public record Snapshot(
     ImmutableSortedMap<String, SiteVersion> sites,
     long vocabularyVersion,
     int rules,
-    Directory.Place directory) {
+    Directory.Place directory,
+    Optional<LocalDate> date) {
   /** The rules of every snapshot that this release makes. */
   public static final int CURRENT_RULES = 2;
 
@@ -36,6 +40,16 @@ public record Snapshot(
       long vocabularyVersion,
       int rules) {
     this(id, sequence, sites, vocabularyVersion, rules, new Directory.Place(0, 0, 0));
+  }
+
+  public Snapshot(
+      String id,
+      long sequence,
+      ImmutableSortedMap<String, SiteVersion> sites,
+      long vocabularyVersion,
+      int rules,
+      Directory.Place directory) {
+    this(id, sequence, sites, vocabularyVersion, rules, directory, Optional.empty());
   }
 
   /** Whether some site may hold patients of whom nobody knows, so that no count has a bound. */

@@ -87,6 +87,9 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     json.writeStringField("reading", answer.query().reading());
     json.writeObjectFieldStart("snapshot");
     json.writeStringField("id", answer.snapshot().id());
+    if (answer.snapshot().date().isPresent()) {
+      json.writeStringField("date", answer.snapshot().date().get().toString());
+    }
     json.writeObjectFieldStart("versions");
     for (var site : answer.snapshot().sites().entrySet()) {
       json.writeNumberField(site.getKey(), site.getValue().version());

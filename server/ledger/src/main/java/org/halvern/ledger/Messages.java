@@ -2,6 +2,8 @@ package org.halvern.ledger;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Optional;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.Result;
@@ -42,7 +44,8 @@ final class Messages {
         sites.buildOrThrow(),
         cut.getVocabularyVersion(),
         cut.getRules(),
-        new Directory.Place(place.getPages(), place.getHash(), place.getErasures()));
+        new Directory.Place(place.getPages(), place.getHash(), place.getErasures()),
+        cut.getDay() == 0 ? Optional.empty() : Optional.of(LocalDate.ofEpochDay(cut.getDay())));
   }
 
   static SiteVersion version(Version version) {

@@ -1243,6 +1243,7 @@ components:
       required: [id, versions, vocabularyVersion]
       properties:
         id: {type: string}
+        date: {type: string, format: date, description: The UTC day on which it was made. Releases up to 0.3.0 gave none.}
         versions: {type: object, additionalProperties: {type: integer}}
         vocabularyVersion: {type: integer, description: 0 if no vocabulary is loaded.}
         rules: {type: integer, description: "The version of the query rules: 0 if release 0.1.0 made the snapshot, 1 if 0.2.0 did, and 2 since."}

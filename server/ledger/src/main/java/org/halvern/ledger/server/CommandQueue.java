@@ -83,6 +83,7 @@ final class CommandQueue {
         Batch.newBuilder()
             .setFormat(LedgerMachine.BATCH_FORMAT)
             .setRules(Snapshot.CURRENT_RULES)
+            .setDay(LedgerDay.of(commands, System.currentTimeMillis()))
             .addAllCommands(commands)
             .build();
     Applied applied = log.apply(entry.toByteArray(), PROPOSE_TIMEOUT);

@@ -92,6 +92,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
       open().upgradeTo(batch.getFormat());
       open().adoptRules(batch.getRules());
       for (Command command : batch.getCommandsList()) {
+        open().adoptDay(batch.getDay());
         results.addResults(open().apply(command));
         if (command.hasGenesis() || command.hasTick() || command.hasRebuild()) {
           publish(open());

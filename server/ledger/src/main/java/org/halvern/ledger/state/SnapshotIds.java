@@ -46,6 +46,9 @@ final class SnapshotIds {
         version.getReleasedPartsList().forEach(hasher::putLong);
       }
     }
+    if (cut.getDay() > 0) {
+      hasher.putInt(cut.getDay());
+    }
     return hasher.putLong(cut.getVocabularyVersion()).hash().asLong();
   }
 

@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Cut;
@@ -24,6 +27,7 @@ class SnapshotRulesTest {
       Command.newBuilder().setNewestSnapshot(Nothing.getDefaultInstance());
 
   private long position;
+  private int day;
 
   /** Release 0.2.0 named no rules in its entries. */
   @Test
@@ -43,11 +47,43 @@ class SnapshotRulesTest {
     }
   }
 
+  @Test
+  void aNewDayMakesANewSnapshotAndTheDateNeverFalls(@TempDir Path folder) throws IOException {
+    try (LedgerMachine machine = new LedgerMachine(folder.resolve("scratch"))) {
+      machine.restore(Files.createDirectory(folder.resolve("empty")), Mark.START);
+      apply(machine, 0, Command.newBuilder().setGenesis(Genesis.newBuilder().addSites("a")));
+      List<Cut> cuts = new ArrayList<>();
+      for (int next : List.of(0, 100, 100, 101, 99, 0)) {
+        day = next;
+        cuts.add(apply(machine, 0, NEWEST));
+      }
+      cuts.add(apply(machine, 0, Command.newBuilder().setFindSnapshot(cuts.get(1).getId())));
+
+      assertThat(cuts).map(Cut::getDay).containsExactly(0, 100, 100, 101, 101, 101, 100);
+      assertThat(cuts.stream().map(Cut::getId).distinct()).hasSize(3);
+    }
+  }
+
+  @Test
+  void oneWrongClockDoesNotMoveTheDateOn() {
+    long right = TimeUnit.DAYS.toMillis(100);
+    long wrong = TimeUnit.DAYS.toMillis(9000);
+
+    assertThat(LedgerDay.of(List.of(askedAt(right)), wrong)).isEqualTo(100);
+    assertThat(LedgerDay.of(List.of(askedAt(wrong), askedAt(0)), right)).isEqualTo(100);
+    assertThat(LedgerDay.of(List.of(NEWEST.build()), wrong)).isZero();
+  }
+
+  private static Command askedAt(long millis) {
+    return Command.newBuilder().addAudit(AuditEntry.newBuilder().setTimeMillis(millis)).build();
+  }
+
   private Cut apply(LedgerMachine machine, int rules, Command.Builder command) throws IOException {
     Batch batch =
         Batch.newBuilder()
             .setFormat(LedgerMachine.BATCH_FORMAT)
             .setRules(rules)
+            .setDay(day)
             .addCommands(command)
             .build();
     LogEntry entry =

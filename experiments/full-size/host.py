@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import threads
+import timeline
 from machine import NETWORK, Machine, hosts_of
 from settings import SETTINGS, SITE, Clock
 
@@ -21,6 +22,7 @@ QUICK_CHECKS = {"--checks-per-shape": "1", "--check-answers": "20", "--check-pat
 PROFILED = ("gateway-", "ledger-1", *(f"{site}-1" for site in list(NETWORK["shares"])[::14][:2]))
 # From its launch until the client asks its first query.
 CLIENT_START_SECONDS = 3
+LAST_ANSWER_SECONDS = 5
 SHAPE_ROW = re.compile(r"  [a-z][\w-]* +\d")
 SERVING_SECONDS = 300
 LOADS_AT_ONCE = 120
@@ -84,18 +86,27 @@ def watch(machine: Machine, options: argparse.Namespace, clock: Clock) -> None:
     Path(f"{options.stem}-threads.json").write_text(json.dumps(threads.measure(machine.pids, clock.seconds)))
 
 
+def record_timeline(machine: Machine, options: argparse.Namespace) -> None:
+    node = next((node for node in NETWORK["nodes"] if node["host"] == machine.name), {"role": "client"})
+    gateway = timeline.Gateway(machine.name, node["http"], machine.work / "net") if node["role"] == "gateway" else None
+    seconds = CLIENT_START_SECONDS + options.warm_up + options.seconds + LAST_ANSWER_SECONDS
+    timeline.record(node["role"], gateway, seconds, Path(f"{options.stem}-timeline.json"))
+
+
 def time_setting(machine: Machine, options: argparse.Namespace, words: list[str]) -> None:
     setting = SETTINGS[options.step]
     options.seconds = options.seconds or setting.seconds
     options.out.mkdir(parents=True, exist_ok=True)
     options.stem = options.out.resolve() / (options.label or options.step)
-    if machine.is_client:
-        return bench(machine, options, words)
     clock = Clock(time.monotonic() + CLIENT_START_SECONDS + options.warm_up, options.seconds)
     with ThreadPoolExecutor() as pool:
+        recorded = pool.submit(record_timeline, machine, options)
+        if machine.is_client:
+            return bench(machine, options, words)
         fault = pool.submit(setting.fault, machine, clock)
         watch(machine, options, clock)
         fault.result()
+        recorded.result()
 
 
 def main() -> None:

@@ -107,6 +107,8 @@ public final class FlowControl {
             .register(metrics);
       }
     }
+    Gauge.builder("halvern.gateway.places", () -> loop.read(admission.limit::places))
+        .register(metrics);
     Gauge.builder("halvern.gateway.sites.wait.seconds", () -> loop.read(load::recentWait) / 1e9)
         .register(metrics);
   }

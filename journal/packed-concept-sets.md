@@ -55,7 +55,8 @@ The total is held to 4,096, half the lists that a summary can have. Branches are
 
 ## Concept 0
 
-The loader stores neither 0 nor an empty cell. In a required cell it marks the empty ones, which are rare, so no tag and no mark means 0.
+The loader stores neither 0 nor an empty cell. In a required cell it marks which of the two it was.
+At first it marked only the empty ones, which are rare, and took no tag and no mark for 0. That was wrong for every row of an earlier release, whose empty cells had no mark: they matched concept 0. A line in the manual was no fix. Now a 0 has its own mark, and a query that tells the two apart asks the sites whether any of its rows has neither. If one has, it is refused until those rows are loaded again. The same mistake was in `TypeExclude` on rows of 0.2.0, and has the same mend. A `counts` token is refused only where many patients have such rows, as with units, since the refusal would otherwise tell of one patient.
 In an optional cell both are common. A mark there would change half of all rows, and the rows of earlier releases would silently lack it. So concept 0 is still refused in those.
 
 ## What is left

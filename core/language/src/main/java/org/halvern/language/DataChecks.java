@@ -54,6 +54,7 @@ public final class DataChecks {
   private final boolean readsAbsence;
 
   private final List<ConceptCount> conceptCounts = new ArrayList<>();
+  private final Map<Integer, UnclearCell> unclearCells = new LinkedHashMap<>();
 
   /** The probes for counted rows that have their concepts' ids, and that have only codes. */
   private record ConceptCount(int byId, int byCode) {}
@@ -79,6 +80,7 @@ public final class DataChecks {
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
     sensitivity.countedByConcept().forEach(this::addConceptCount);
+    UnclearCell.in(query).forEach(cell -> unclearCells.put(probe(cell.rows()), cell));
     if (!sensitivity.readAsSpans().isEmpty()) {
       notesByProbe.put(
           probe(new Selector.Having(new Selector.AnyOf(sensitivity.readAsSpans()), Trait.NO_END)),
@@ -228,8 +230,14 @@ public final class DataChecks {
         .toList();
   }
 
-  /** Refuses a count of distinct concepts that could take one concept for two. */
+  /** Refuses a query that could take one concept for two, or an empty cell for concept 0. */
   public void checkConcepts(Census census) {
+    unclearCells.forEach(
+        (probe, cell) -> {
+          if (census.hasEvents(probe)) {
+            throw cell.refusal();
+          }
+        });
     if (conceptCounts.stream()
         .anyMatch(count -> census.hasEvents(count.byId()) && census.hasEvents(count.byCode()))) {
       throw new Refusal(

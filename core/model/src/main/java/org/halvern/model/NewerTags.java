@@ -17,12 +17,12 @@ public final class NewerTags {
   /** Whether those ids are there: {@link #YES} or {@link #NO}. Release 0.2 wrote neither. */
   public static final String HAS_IDS = "has_ids";
 
-  /** Each has the value {@link #YES} where that cell of the row is empty, though required. */
+  /** See {@link #emptyOf}. */
   public static final String EMPTY_TYPE = "empty_type";
 
+  /** {@link #YES} where a visit's end is empty, though required. */
   public static final String EMPTY_END = "empty_end";
 
-  /** The same for a person's cells. Release 0.3 did not tell those from 0. */
   private static final Set<String> EMPTY_OF_PERSON =
       Set.of(emptyOf("gender"), emptyOf("race"), emptyOf("ethnicity"));
 
@@ -55,9 +55,16 @@ public final class NewerTags {
 
   private NewerTags() {}
 
-  /** The mark of a row in which the required cell for this tag is empty, and not 0. */
+  /**
+   * The mark of a row whose required cell for this tag names no concept: {@link #YES} if it is
+   * empty, and {@link #NO} if it says 0. Release 0.3 wrote only that a type is empty.
+   */
   public static String emptyOf(String conceptTag) {
     return "empty_" + conceptTag;
+  }
+
+  private static boolean isOf03(Map.Entry<String, String> tag) {
+    return !EMPTY_OF_PERSON.contains(tag.getKey()) && !tag.equals(Map.entry(EMPTY_TYPE, NO));
   }
 
   /**
@@ -67,7 +74,7 @@ public final class NewerTags {
   static boolean areAllThatWasAdded(Map<String, String> older, Map<String, String> newer) {
     return newer.containsKey(HAS_IDS)
         ? older.equals(Maps.filterKeys(newer, key -> !KEYS.contains(key)))
-            || older.equals(Maps.filterKeys(newer, key -> !EMPTY_OF_PERSON.contains(key)))
+            || older.equals(Maps.filterEntries(newer, NewerTags::isOf03))
         : RESOURCE_TYPES.contains(newer.getOrDefault(AsWritten.TABLE, ""))
             && older.equals(Maps.filterKeys(newer, key -> !RepeatedTags.isFurther(key)));
   }

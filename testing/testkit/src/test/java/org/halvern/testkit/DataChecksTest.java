@@ -178,6 +178,23 @@ class DataChecksTest {
         .containsExactly("table=deth", "days_suply");
   }
 
+  @Test
+  void aTypeThatMayBeEmptyIsNotTakenForOneOutsideAList() {
+    DataChecks checks =
+        ParsedQuery.parse(
+                "BY DAY; AS WRITTEN; 'A' WITH 'table=measurement' WHERE 'empty_type' NOT IN 'yes'"
+                    .replace('\'', '"'))
+            .dataChecks();
+    var old = ImmutableSortedMap.of("table", "measurement");
+    var marked = ImmutableSortedMap.of("table", "measurement", "has_ids", "yes");
+
+    checks.checkConcepts(
+        census(checks, Map.of("a", List.of(at("A", 0).with(Details.NONE.withTags(marked))))));
+    Census ofOld =
+        census(checks, Map.of("a", List.of(at("A", 0).with(Details.NONE.withTags(old)))));
+    assertThatThrownBy(() -> checks.checkConcepts(ofOld)).hasMessageContaining("empty type");
+  }
+
   private static List<String> unmatchedTags(String query) {
     var tags = ImmutableSortedMap.of("table", "measurement", "type", "T", "n", "1");
     var stored = List.of(at("A", 0).with(Details.NONE.withTags(tags)), at("B", 0));

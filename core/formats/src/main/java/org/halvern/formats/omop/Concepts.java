@@ -24,9 +24,11 @@ import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.omop.ConceptList.Listed;
+import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.model.AsWritten;
+import org.halvern.model.NewerTags;
 import org.jspecify.annotations.Nullable;
 
 /** The codes of a data set's concepts. This is all of an OMOP folder that is held on the heap. */
@@ -259,6 +261,16 @@ final class Concepts {
     tags.accept(key, code);
     if (!code.equals(concept.byId)) {
       tags.accept(Objects.requireNonNull(ID_TAGS.get(key)), concept.byId);
+    }
+  }
+
+  /** The same for a required cell, in which 0 is told from an empty one. */
+  void tagRequired(Entry entry, String key, Row row, String column) {
+    long id = row.whole(column);
+    tag(entry::tag, key, id);
+    if (id == 0 && row.position(column) >= 0) {
+      boolean isEmpty = CellText.meansNothing(row.literal(column));
+      entry.tag(NewerTags.emptyOf(key), isEmpty ? NewerTags.YES : NewerTags.NO);
     }
   }
 

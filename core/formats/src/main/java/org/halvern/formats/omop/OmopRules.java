@@ -8,7 +8,6 @@ import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.TableFormat;
 import org.halvern.formats.dataset.TableFormat.Rules;
 import org.halvern.formats.dataset.Tags;
-import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 
@@ -122,13 +121,7 @@ record OmopRules(
         row -> {
           Entry entry = bare.convert(row);
           entry.placeAt(sites.siteOf(careSite(row.place("care_site_id"))));
-          long type = row.whole(typeColumn);
-          concepts.tag(entry::tag, Tags.TYPE, type);
-          if (type == 0
-              && row.position(typeColumn) >= 0
-              && CellText.meansNothing(row.literal(typeColumn))) {
-            entry.tag(Tags.EMPTY_TYPE, Tags.YES);
-          }
+          concepts.tagRequired(entry, Tags.TYPE, row, typeColumn);
           filler.fill(row, entry);
           return entry;
         });

@@ -8,11 +8,9 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
-import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.formats.table.When.Precision;
-import org.halvern.model.NewerTags;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +40,7 @@ record People(Concepts concepts) {
   void person(Row row, Entry entry) {
     long gender = row.whole("gender_concept_id");
     for (String tag : List.of("gender", "race", "ethnicity")) {
-      String column = tag + "_concept_id";
-      concepts.tag(entry::tag, tag, row.whole(column));
-      if (row.position(column) >= 0 && CellText.meansNothing(row.literal(column))) {
-        entry.tag(NewerTags.emptyOf(tag), Tags.YES);
-      }
+      concepts.tagRequired(entry, tag, row, tag + "_concept_id");
     }
     Long former = formerBirth(row);
     When birth = birth(row);

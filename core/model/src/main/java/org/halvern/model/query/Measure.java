@@ -71,6 +71,16 @@ public sealed interface Measure {
     }
   }
 
+  /** The event is a row of the table that has neither tag. */
+  record RowWithout(String table, String key, String other) implements OfTags {
+    @Override
+    public boolean holds(Map<String, String> tags) {
+      return table.equals(tags.get(AsWritten.TABLE))
+          && !tags.containsKey(key)
+          && !tags.containsKey(other);
+    }
+  }
+
   /** See {@link AsWritten#isAmended}. */
   record Amended() implements OfTags {
     @Override

@@ -107,6 +107,8 @@ final class TagTests {
       case EventFilter.Measured(Measure.TagNumber measure) -> List.of(measure.key());
       case EventFilter.Measured(Measure.TagOrElse measure) ->
           List.of(measure.key(), measure.other());
+      case EventFilter.Measured(Measure.RowWithout measure) ->
+          List.of(AsWritten.TABLE, measure.key(), measure.other());
       case EventFilter.Measured(Measure.StandardConcept _) ->
           List.of(AsWritten.COLUMN, NewerTags.HAS_IDS);
       case EventFilter.Measured(Measure.Value measure) ->

@@ -47,7 +47,9 @@ public final class BlurredProbes {
           when measured.measure() instanceof Measure.TagNotIn tables
               && tables.key().equals(AsWritten.TABLE) ->
           Optional.of(measured);
-      case Selector.Measured measured when measured.measure() instanceof Measure.StandardConcept ->
+      case Selector.Measured measured
+          when measured.measure() instanceof Measure.StandardConcept
+              || measured.measure() instanceof Measure.RowWithout ->
           Optional.of(measured);
       // One value of a tag, or any number in it, is common or not as a unit is.
       case Selector.Tagged tagged -> Optional.of(tagged);

@@ -1,0 +1,69 @@
+package org.halvern.language;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.halvern.model.AsWritten;
+import org.halvern.model.NewerTags;
+import org.halvern.model.Refusal;
+import org.halvern.model.query.Measure;
+import org.halvern.model.query.Query;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
+
+/**
+ * A required OMOP cell in which a query tells 0 from empty. Earlier releases stored both alike.
+ *
+ * @param of the rows that the query tests
+ * @param untold passes those rows that name no concept there, and do not say why
+ */
+record UnclearCell(Selector of, Measure.RowWithout untold) {
+  private static final Measure WITHOUT_IDS =
+      new Measure.TagNotIn(NewerTags.HAS_IDS, Set.of(NewerTags.YES));
+
+  static List<UnclearCell> in(Query query) {
+    return Selectors.partsOf(query.cohort()).stream().flatMap(UnclearCell::testedBy).toList();
+  }
+
+  Selector rows() {
+    return new Selector.Measured(of, untold);
+  }
+
+  Refusal refusal() {
+    return new Refusal(
+        Refusal.Kind.BAD_INPUT,
+        "This definition tells concept 0 from an empty %s, and some rows of the table %s do not say which they have. Release 0.3.0 or earlier loaded them, or their file lacked that column. Load that OMOP data again with --replace."
+            .formatted(untold.key(), untold.table()));
+  }
+
+  private static Stream<UnclearCell> testedBy(Selector part) {
+    return switch (part) {
+      case Selector.Tagged(Selector of, String mark, Set<String> values)
+          when values.contains(NewerTags.NO) ->
+          AsWritten.CONCEPT_TAGS.stream()
+              .filter(tag -> NewerTags.emptyOf(tag).equals(mark))
+              .map(tag -> new UnclearCell(of, new Measure.RowWithout(tableOf(of), tag, mark)));
+      // Empty types have been marked since rows have had ids.
+      case Selector.Measured(Selector of, Measure.TagNotIn(String mark, Set<String> _))
+          when mark.equals(NewerTags.EMPTY_TYPE) ->
+          Stream.of(
+              new UnclearCell(
+                  new Selector.Measured(of, WITHOUT_IDS),
+                  new Measure.RowWithout(tableOf(of), "type", NewerTags.HAS_IDS)));
+      default -> Stream.empty();
+    };
+  }
+
+  /** Only periods are selected by their code alone. */
+  private static String tableOf(Selector rows) {
+    return switch (rows) {
+      case Selector.Tagged(Selector _, String key, Set<String> values)
+          when key.equals(AsWritten.TABLE) && values.size() == 1 ->
+          values.iterator().next();
+      case Selector.Filtered filtered -> tableOf(filtered.of());
+      case Selector.AnyOf(List<Selector> any) when !any.isEmpty() -> tableOf(any.getFirst());
+      case Selector.Except except -> tableOf(except.accepted());
+      default -> "observation_period";
+    };
+  }
+}

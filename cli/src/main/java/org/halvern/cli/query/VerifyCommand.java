@@ -113,11 +113,11 @@ public final class VerifyCommand extends HalvernCommand {
     if (atlas != null) {
       Vocabulary vocabulary = NetworkVocabulary.fetch(client, version);
       return ParsedQuery.parse(new AtlasDefinition(atlas).query(vocabulary))
-          .underRules(rules)
+          .onSnapshot(rules, answer.snapshotDate())
           .expand(vocabulary);
     }
     SavedTexts saved = SavedTexts.usedBy(asked.text(), client.definitions(), _ -> {});
-    ParsedQuery query = ParsedQuery.parse(asked.text(), saved).underRules(rules);
+    ParsedQuery query = ParsedQuery.parse(asked.text(), saved).onSnapshot(rules, answer.snapshotDate());
     return version == 0 ? query : query.expand(NetworkVocabulary.fetch(client, version));
   }
 

@@ -2,7 +2,9 @@ package org.halvern.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSortedMap;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import org.halvern.model.Refusal;
 
@@ -99,6 +101,12 @@ public sealed interface Answer {
 
   default String snapshotId() {
     return body().required("snapshot").required("id").asText();
+  }
+
+  /** The UTC day that TODAY stands for. Releases up to 0.3.0 gave their snapshots none. */
+  default Optional<LocalDate> snapshotDate() {
+    return Optional.ofNullable(body().required("snapshot").get("date"))
+        .map(date -> LocalDate.parse(date.asText()));
   }
 
   /** The version of every site in the snapshot. */

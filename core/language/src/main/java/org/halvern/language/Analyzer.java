@@ -36,6 +36,7 @@ final class Analyzer {
   private final Origins origins;
   private final QueryContext query;
   private final Filters filters;
+  private final AsOf asOf;
   private final Attrition attrition;
   private final Shared shared;
 
@@ -45,7 +46,8 @@ final class Analyzer {
       Rules rules,
       Origins origins,
       Map<String, Included> included,
-      SetSizes sets) {}
+      SetSizes sets,
+      SnapshotDate date) {}
 
   private record Included(Meaning meaning, String headers) {}
 
@@ -60,6 +62,7 @@ final class Analyzer {
     this.query = source.parse();
     this.filters =
         new Filters(origins, query.BY() != null, query.AS_WRITTEN() != null, shared.rules());
+    this.asOf = AsOf.of(query.asOf(), shared.date());
   }
 
   /** The stages' trees are as written: a name shares its definition, and nothing is flattened. */
@@ -69,7 +72,9 @@ final class Analyzer {
       boolean asWritten,
       Rules rules,
       Origins origins,
-      SavedTexts saved) {
+      SavedTexts saved,
+      AsOf asOf,
+      boolean readsDate) {
     boolean byDay() {
       return scale == TimeScale.BY_DAY;
     }
@@ -79,27 +84,31 @@ final class Analyzer {
     }
   }
 
-  static Analysis analyze(String text, SavedTexts saved, int rules) {
+  static Analysis analyze(String text, SavedTexts saved, int rules, SnapshotDate date) {
     Shared shared =
         new Shared(
             saved,
             new Rules(rules),
             new Origins(),
             new HashMap<>(),
-            new SetSizes(new Rules(rules)));
+            new SetSizes(new Rules(rules)),
+            date);
     Attrition rows = new Attrition();
-    Filters filters = new Analyzer(new QueryTokens(text), shared, rows).analyze();
+    Analyzer whole = new Analyzer(new QueryTokens(text), shared, rows).analyze();
+    Filters filters = whole.filters;
     return new Analysis(
-        rows.stages(),
+        rows.stages().stream().map(stage -> whole.asOf.clip(stage, filters.scale())).toList(),
         filters.scale(),
         filters.asWritten(),
         filters.rules(),
         shared.origins(),
-        saved);
+        saved,
+        whole.asOf,
+        date.wasRead());
   }
 
-  /** Fills in the attrition, and returns the filters of the headers that hold. */
-  private Filters analyze() {
+  /** Fills in the attrition, and returns the analyzer of the text whose headers hold. */
+  private Analyzer analyze() {
     AtomContext first = query.cohort().operand().atom();
     if (query.getStart().getType() == QueryParser.SAVED
         && first.getStop().equals(query.cohort().getStop())) {
@@ -115,10 +124,20 @@ final class Analyzer {
       }
     }
     chain(query.cohort(), attrition);
-    return filters;
+    return this;
   }
 
-  private Filters analyzeSaved(Token reference, Attrition rows) {
+  /** As a query writes them. */
+  private String headers() {
+    String written =
+        ((filters.byDay() ? "BY DAY; " : "")
+                + (filters.asWritten() ? "AS WRITTEN; " : "")
+                + asOf.header())
+            .strip();
+    return written.isEmpty() ? "none" : written;
+  }
+
+  private Analyzer analyzeSaved(Token reference, Attrition rows) {
     String text = shared.saved().textOf(reference);
     return origins.inSaved(
         reference, () -> new Analyzer(new QueryTokens(text), shared, rows).analyze());
@@ -136,11 +155,11 @@ final class Analyzer {
         origins.nameSaved(events.selector(), reference);
       }
     }
-    if (!included.headers().equals(filters.headers())) {
+    if (!included.headers().equals(headers())) {
       throw QueryTokens.error(
           reference,
           "The headers of %s (%s) are not those of this query (%s), so it would mean something else here. Give both the same."
-              .formatted(id, included.headers(), filters.headers()));
+              .formatted(id, included.headers(), headers()));
     }
     return included.meaning();
   }
@@ -319,6 +338,7 @@ final class Analyzer {
     Matches step = roles.step(of, operand.atom(), "follow FIRST or LAST");
     Pattern edge =
         step.pattern() instanceof Pattern.Each(Selector selector)
+                && !(selector instanceof Selector.Today)
             ? new Pattern.Edge(first, selector, selector)
             : new Pattern.Picked(first, step.pattern(), step.pattern());
     Attrition rows = attrition.another();
@@ -339,7 +359,8 @@ final class Analyzer {
         of -> filters.apply(of, filter, codes == null ? null : codes.selector());
     if (meaning instanceof Matches(Pattern pattern, boolean _, Token _, Size _)
         && (pattern instanceof Pattern.Edge || pattern instanceof Pattern.Picked)
-        && !Patterns.startsWith(pattern, Pattern.Periods.class::isInstance)) {
+        && !Patterns.startsWith(pattern, Pattern.Periods.class::isInstance)
+        && !Patterns.startsWithToday(pattern)) {
       // The step is then read twice, once with the filter.
       boolean isCopied =
           pattern instanceof Pattern.Picked picked && picked.of().equals(picked.kept());
@@ -367,6 +388,10 @@ final class Analyzer {
   }
 
   private Meaning atom(AtomContext atom) {
+    if (atom.TODAY() != null) {
+      Selector today = new Selector.Today(asOf.today(shared.date(), atom.getStart()));
+      return new Matches(new Pattern.Each(today), false, null, Size.STEP);
+    }
     if (atom.QUOTED() != null && atom.SAVED() == null) {
       return new Events(code(atom), Size.ofCode(Literals.text(atom.getStop())), filters);
     }

@@ -52,6 +52,7 @@ public final class DataChecks {
   private final BiFunction<Selector.Valued, String, Refusal> refuse;
   private final Map<Integer, String> notesByProbe = new LinkedHashMap<>();
   private final boolean readsAbsence;
+  private final boolean hasToday;
 
   private final List<ConceptCount> conceptCounts = new ArrayList<>();
   private final Map<Integer, UnclearCell> unclearCells = new LinkedHashMap<>();
@@ -79,6 +80,8 @@ public final class DataChecks {
     addMeasurements(new Measurements(query.cohort()));
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
+    List<Selector> events = new ArrayList<>(Selectors.of(query.cohort()));
+    hasToday = events.removeIf(Selector.Today.class::isInstance);
     sensitivity.countedByConcept().forEach(this::addConceptCount);
     UnclearCell.in(query).forEach(cell -> unclearCells.put(probe(cell.rows()), cell));
     if (!sensitivity.readAsSpans().isEmpty()) {
@@ -102,7 +105,7 @@ public final class DataChecks {
           "Some births came from no row of OMOP's person table. Under AS WRITTEN, AGE BY YEAR does not see them, and a patient with no other birth fails it.");
     }
     if (sensitivity.toTimes() && !query.byDay()) {
-      Selector all = new Selector.AnyOf(Selectors.of(query.cohort()));
+      Selector all = new Selector.AnyOf(events);
       for (Trait trait : List.of(Trait.DATE_ALONE, Trait.TIME_OF_DAY, Trait.MOVED_DATE)) {
         probesByTrait.put(trait, probe(new Selector.Having(all, trait)));
       }
@@ -340,6 +343,6 @@ public final class DataChecks {
 
   private boolean has(Census census, Trait trait) {
     Integer probe = probesByTrait.get(trait);
-    return probe != null && census.hasEvents(probe);
+    return probe != null && (census.hasEvents(probe) || (hasToday && trait == Trait.DATE_ALONE));
   }
 }

@@ -21,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the filters of one query their meaning. */
 record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
-  /** As a query writes them. */
-  String headers() {
-    String written = ((byDay ? "BY DAY; " : "") + (asWritten ? "AS WRITTEN;" : "")).strip();
-    return written.isEmpty() ? "none" : written;
-  }
 
   TimeScale scale() {
     return rules.scale(byDay);

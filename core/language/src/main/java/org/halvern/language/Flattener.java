@@ -56,6 +56,9 @@ final class Flattener {
 
   /** The selector of a step or a guard. */
   Selector flatten(Selector written) {
+    if (written instanceof Selector.Today) {
+      return written;
+    }
     tags.startSelector();
     Selector flat = flatten(written, UNQUALIFIED);
     return asWritten ? roots.computeIfAbsent(flat, Selector.Written::new) : flat;

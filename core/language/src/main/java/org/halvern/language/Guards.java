@@ -225,6 +225,9 @@ record Guards(Analyzer analyzer, Filters filters) {
           words,
           "Periods are no events. Leave out %s, to count their starts.".formatted(words.getText()));
     }
+    if (Patterns.startsWithToday(term)) {
+      throw QueryTokens.error(words, "TODAY is no event. Leave out %s.".formatted(words.getText()));
+    }
     if (words.getType() != QueryParser.EVENTS_OF) {
       boolean byConcept = filters.asWritten() && filters.rules().countsWrittenConceptsById();
       Guard.Tally codes = byConcept ? Guard.Tally.CONCEPTS : Guard.Tally.CODES;

@@ -105,6 +105,7 @@ record Outliner(Origins origins, TimeWords times) {
               (reach == Selector.Under.Reach.BELOW ? "" : "mapped to ")
                   + (reach == Selector.Under.Reach.MAPPED ? "" : "under ")
                   + QueryTokens.shorten(code);
+          case Selector.Today _ -> "today";
           case Selector.EndOf(Selector of) -> "end of " + enclosed(of);
           case Selector.AnyOf(List<Selector> branches) -> list(branches);
           case Selector.Codes _ -> throw new IllegalArgumentException("no query writes this");

@@ -1,11 +1,14 @@
 package org.halvern.language;
 
 import com.google.common.base.Suppliers;
+import java.time.LocalDate;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,7 +40,8 @@ public final class ParsedQuery {
 
   /** The same for a text that may use saved definitions. */
   public static ParsedQuery parse(String text, SavedTexts saved) {
-    return new ParsedQuery(text, Analyzer.analyze(text, saved, Snapshot.CURRENT_RULES), null);
+    return new ParsedQuery(
+        text, Analyzer.analyze(text, saved, Snapshot.CURRENT_RULES, SnapshotDate.unknown()), null);
   }
 
   private ParsedQuery(String text, Analysis analysis, @Nullable Vocabulary vocabulary) {
@@ -96,6 +100,11 @@ public final class ParsedQuery {
     }
   }
 
+  /** Each code, prefix and UNDER as written, with the stored codes that it stands for. */
+  public Map<String, Selector> writtenCodes() {
+    return Collections.unmodifiableMap(writtenCodes);
+  }
+
   /** What is written like a code, but is only ever compared with a tag. */
   public List<String> tagValues() {
     return List.copyOf(tagValues);
@@ -113,12 +122,20 @@ public final class ParsedQuery {
   public ParsedQuery underRules(int rules) {
     return rules == Snapshot.CURRENT_RULES
         ? this
-        : new ParsedQuery(text, Analyzer.analyze(text, saved(), rules), null);
+        : new ParsedQuery(
+            text, Analyzer.analyze(text, saved(), rules, SnapshotDate.unknown()), null);
+  }
+
+  /** The same, on a snapshot with this date too. A query that reads the date needs this to run. */
+  public ParsedQuery onSnapshot(int rules, Optional<LocalDate> date) {
+    return analysis.readsDate()
+        ? new ParsedQuery(text, Analyzer.analyze(text, saved(), rules, SnapshotDate.of(date)), null)
+        : underRules(rules);
   }
 
   /** It holds {@link Selector.Under} until {@link #expand} has been called. */
   public Query query() {
-    return new Query(stages.getLast().cohort(), analysis.scale());
+    return new Query(stages.getLast().cohort(), analysis.scale(), analysis.asOf().day());
   }
 
   /** The query in plain words, with every boundary and what happens on a tie. */

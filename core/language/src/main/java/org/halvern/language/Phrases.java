@@ -85,6 +85,10 @@ final class Phrases {
   }
 
   private boolean isName(int at) {
+    if (isSpelled(List.of("TODAY"), at)) {
+      return defined.contains(tokens.get(at).getText())
+          && !(at >= 2 && isSpelled(List.of("AS", "OF"), at - 2));
+    }
     Token next = tokens.get(at + 1);
     boolean beforeAtom =
         switch (next.getType()) {

@@ -23,6 +23,8 @@ final class Reading {
   enum Note {
     ANY_CHOICE("Any choice of events counts, and other events may lie between the steps."),
     EDGE("First and last are taken over the patient's whole history, before any guard applies."),
+    TODAY("Every patient with any event has a today, the dead included."),
+    TODAYS_TIME("Today is a date alone, which counts as 00:00 UTC."),
     COUNT("Events at the same %s count as one."),
     VALUE("An event without a value fails every comparison."),
     MAPPED(
@@ -87,6 +89,7 @@ final class Reading {
           0,
           "Rows count as written, as in OHDSI: with their own dates and default ends, a bound as its number, and only listed descendants that are not withdrawn.");
     }
+    analysis.asOf().sentence().ifPresent(sentence -> reading.add(0, sentence));
     List<String> saved = analysis.saved().byId().keySet().stream().map(String::valueOf).toList();
     if (!saved.isEmpty()) {
       reading.add(0, "Saved definitions are written out above: " + String.join(", ", saved) + ".");
@@ -111,6 +114,11 @@ final class Reading {
 
   void pattern(Pattern pattern, int depth, String lead) {
     switch (pattern) {
+      case Pattern.Each(Selector.Today today) -> {
+        notes.add(Note.TODAY);
+        noteByScale(Note.TODAYS_TIME, Note.TODAYS_TIME);
+        add(depth, lead + "today (" + AsOf.inWords(today.date()) + ")");
+      }
       case Pattern.Each(Selector selector) ->
           add(depth, lead + "an event " + selectors.of(selector));
       case Pattern.Edge edge -> add(depth, lead + edge(edge));

@@ -6,6 +6,7 @@ import org.halvern.language.Meaning.Events;
 import org.halvern.language.Meaning.Matches;
 import org.halvern.language.Meaning.Patients;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Selector;
 
 /** Refuses a phrase that cannot serve where it stands, and says why. */
@@ -47,7 +48,7 @@ record Roles(QueryTokens source) {
   private static boolean isOfSpans(Pattern pattern) {
     return pattern instanceof Pattern.Alternatives(List<Pattern> branches)
         ? branches.stream().allMatch(Roles::isOfSpans)
-        : pattern instanceof Pattern.Each
+        : (pattern instanceof Pattern.Each && !Patterns.startsWithToday(pattern))
             || pattern instanceof Pattern.Births
             || pattern instanceof Pattern.Periods;
   }
@@ -67,6 +68,9 @@ record Roles(QueryTokens source) {
       return "AND";
     }
     Pattern pattern = matches.pattern();
+    if (Patterns.startsWithToday(pattern)) {
+      return "TODAY, which is no event";
+    }
     if (pattern instanceof Pattern.Alternatives(List<Pattern> branches)) {
       pattern =
           branches.stream()

@@ -70,6 +70,7 @@ final class SelectorWords {
           (reach == Selector.Under.Reach.BELOW ? "with code " : "with a code that maps to ")
               + quoted(code)
               + (reach == Selector.Under.Reach.MAPPED ? "" : " or one below it in the vocabulary");
+      case Selector.Today today -> "that stands for today (" + AsOf.inWords(today.date()) + ")";
       case Selector.EndOf(Selector of) -> "that is the end of a span " + enclosed(of);
       case Selector.AnyOf(List<Selector> branches) -> list(branches);
       case Selector.Codes _ -> throw new IllegalArgumentException("no query writes this");
@@ -128,7 +129,11 @@ final class SelectorWords {
               + (value.times().isEmpty()
                   ? unit(value.unit())
                   : " times its own tag " + quoted(value.times()));
-      case Selector.Having _, Selector.Measured _, Selector.EndOf _, Selector.Written _ ->
+      case Selector.Having _,
+          Selector.Measured _,
+          Selector.EndOf _,
+          Selector.Written _,
+          Selector.Today _ ->
           throw new IllegalArgumentException("no query writes this as a filter");
     };
   }

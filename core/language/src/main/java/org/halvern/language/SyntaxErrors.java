@@ -104,6 +104,9 @@ final class SyntaxErrors extends BaseErrorListener {
                 .formatted(shown(), shown())
             : expected("a name after DEFINE", "Write it without quotes: DEFINE statin = ...;");
       }
+      if (is(QueryParser.AS_OF)) {
+        return "AS OF cannot stand here. Write it once, after any BY DAY; and before any DEFINE.";
+      }
       String advice = adviceOnStudyForm();
       if (advice != null) {
         return expected("the rest of this phrase", advice);
@@ -167,6 +170,7 @@ final class SyntaxErrors extends BaseErrorListener {
         case QueryParser.ComparisonContext _
             when is(QUOTED) && phrase.getParent().getStart().getType() == QueryParser.WHERE ->
             "WHERE compares with a number. For a text, write WITH \"key=value\".";
+        case QueryParser.AsOfContext _ -> "Write AS OF \"2024-06-30\"; or AS OF TODAY;";
         case QueryParser.JoinedContext _ -> "Write JOINED WITHIN 30 DAYS.";
         case QueryParser.ClippedContext _ ->
             "Write CLIPPED FROM \"2020-01-01\" TO \"2020-12-31\", or one of the two ends.";

@@ -92,7 +92,7 @@ class SavedTextsTest implements DefinitionLibrary {
     save("outer", "\n\n'B' THEN SAVED 'x@1'");
     String text = " SAVED \"outer@1\"";
     Analyzer.Analysis analysis =
-        Analyzer.analyze(text, parse(text).saved(), Snapshot.CURRENT_RULES);
+        Analyzer.analyze(text, parse(text).saved(), Snapshot.CURRENT_RULES, SnapshotDate.unknown());
     assertThat(Selectors.partsOf(analysis.cohort()))
         .filteredOn(Selector.Under.class::isInstance)
         .map(under -> analysis.origins().error(under, "").place())

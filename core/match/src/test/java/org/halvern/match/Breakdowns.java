@@ -43,9 +43,9 @@ final class Breakdowns {
           .ifPresent(
               index -> {
                 LocalDate date = dateOf(reference.indexDate(own).orElseThrow());
-                long age = age(own, index, date, query.byDay());
+                List<Event> seen = own.stream().filter(event -> event.localDate() <= query.asOf()).toList(); long age = age(seen, index, date, query.byDay());
                 Stream.of(
-                        "SEX " + sex(own),
+                        "SEX " + sex(seen),
                         "AGE " + (age < 0 ? -1 : Math.min(90, age - age % 10)),
                         "YEAR " + date.getYear())
                     .forEach(cell -> cells.merge(cell, 1L, Long::sum));

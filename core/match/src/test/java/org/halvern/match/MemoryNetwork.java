@@ -25,6 +25,7 @@ import org.halvern.match.merge.Merge;
 import org.halvern.match.merge.Part;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.plan.Planner;
+import org.halvern.match.plan.QueryPlanner;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.site.SitePatients;
 import org.halvern.match.wire.PreparedPlan;
@@ -111,9 +112,9 @@ public final class MemoryNetwork {
             ? query.stages().stream().map(Stage::cohort).toList()
             : List.of(query.query().cohort());
     return PreparedPlan.of(
-        Planner.plan(
+        QueryPlanner.plan(
+            query.query(),
             stages,
-            query.query().scale(),
             output,
             query.dataChecks().probes(),
             Planner::guessEventsPerPatient));

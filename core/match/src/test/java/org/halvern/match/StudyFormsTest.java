@@ -24,7 +24,6 @@ import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
-import org.halvern.model.query.Query;
 import org.halvern.model.query.TimeScale;
 import org.halvern.reference.Reference;
 import org.halvern.testkit.SiteEvent;
@@ -46,6 +45,9 @@ class StudyFormsTest {
   /** Those below this give each code one part, and each of a patient's codes one site. */
   private static final int SEPARATE = -2_000_000;
 
+  /** Those below this have TODAY, AS OF or both. */
+  private static final int DATED = -3_000_000;
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
@@ -55,20 +57,25 @@ class StudyFormsTest {
       String text =
           seed >= 0
               ? generator.query()
-              : seed < SEPARATE
-                  ? generator.queryOfSeparateCodes()
-                  : seed < CENSORED
-                      ? generator.queryOfCensoredRows()
-                      : seed % 2 == 0
-                          ? generator.queryOfClippedSpans()
-                          : generator.query().replace("\"A\"", "\"*\"");
+              : seed < DATED
+                  ? generator.queryOnADay()
+                  : seed < SEPARATE
+                      ? generator.queryOfSeparateCodes()
+                      : seed < CENSORED
+                          ? generator.queryOfCensoredRows()
+                          : seed % 2 == 0
+                              ? generator.queryOfClippedSpans()
+                              : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
-                .underRules(seed % 7 == 6 ? 1 : Snapshot.CURRENT_RULES)
+                .onSnapshot(
+                    (seed < DATED ? -seed : seed) % 7 == 6 ? 1 : Snapshot.CURRENT_RULES,
+                    Optional.of(generator.today()))
                 .expand(TinyDomain.VOCABULARY);
         List<SiteEvent> events = generator.patients(16, SITES);
-        return Optional.of(new Case(seed, query, seed < SEPARATE ? byCode(events) : events));
+        return Optional.of(
+            new Case(seed, query, seed < SEPARATE && seed >= DATED ? byCode(events) : events));
       } catch (Refusal refusal) {
         assertThat(refusal).as(text).hasMessageContaining("steps and guards");
         return Optional.empty();
@@ -88,8 +95,7 @@ class StudyFormsTest {
     }
 
     SortedMap<String, Long> expected(Cohort cohort) {
-      return new Reference(new Query(cohort, query.query().scale()))
-          .members(SiteEvent.pooled(events));
+      return new Reference(query.query().with(cohort)).members(SiteEvent.pooled(events));
     }
 
     SortedMap<String, Long> expected() {
@@ -120,6 +126,7 @@ class StudyFormsTest {
 
   private static Stream<Case> cases(int share) {
     return Streams.concat(
+            IntStream.range(DATED - SEEDS / share / 2, DATED),
             IntStream.range(SEPARATE - SEEDS / share, SEPARATE),
             IntStream.range(CENSORED - SEEDS / share / 5, CENSORED),
             IntStream.range(-SEEDS / share / 3, SEEDS / share))
@@ -194,7 +201,8 @@ class StudyFormsTest {
         .filter(
             each ->
                 each.query.query().scale() == TimeScale.LOCAL_DATES
-                    && !each.query.text().contains("T12:00Z"))
+                    && !each.query.text().contains("T12:00Z")
+                    && !each.query.text().contains("TODAY"))
         .forEach(
             each -> {
               List<SiteEvent> dates =

@@ -1,5 +1,7 @@
 package org.halvern.model;
 
+import java.time.LocalDate;
+
 /** The limits of event time, in seconds since 1970-01-01T00:00:00Z. */
 public final class Times {
   public static final long SECONDS_PER_DAY = 86_400;
@@ -17,6 +19,10 @@ public final class Times {
 
   public static long startOfDay(long time) {
     return time - Math.floorMod(time, SECONDS_PER_DAY);
+  }
+
+  public static long startOf(LocalDate date) {
+    return date.toEpochDay() * SECONDS_PER_DAY;
   }
 
   /** The first instant after today. Tomorrow is today in some zone, and so is not the future. */

@@ -88,7 +88,7 @@ record Coordinator(
         (written != null
                 ? written
                 : translate(request.atlas().orElseThrow(), snapshot, memory, startNanos, deadline))
-            .underRules(snapshot.rules());
+            .onSnapshot(snapshot.rules(), snapshot.date());
     try {
       query = expand(query, snapshot, memory, deadline);
     } catch (Refusal refusal) {

@@ -1,5 +1,7 @@
 package org.halvern.gateway;
 
+import org.halvern.model.Times;
+import org.halvern.model.query.Query;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.gateway.privacy.QueryHash;
@@ -58,13 +60,13 @@ final class Tallies {
 
   /** One cell of a breakdown's table. */
   Tally cell(String table, String label, long count, long members) {
-    boolean byDay = query.query().byDay();
+    
     return new Tally(
         count,
         members,
         findings.fingerprints().isEmpty()
             ? 0
-            : cellMeanings.of(List.of(whole(), byDay, table, label)));
+            : cellMeanings.of(List.of(whole(), headers(), table, label)));
   }
 
   /** With the cohort's own noise, a bound would differ from it only if some patient is in doubt. */
@@ -72,7 +74,10 @@ final class Tallies {
     return new Tally(count, members, meanings.of(List.of(cohort().meaning(), name)));
   }
 
-  private Cohort whole() {
+  /** A query without AS OF keeps the noise that earlier releases gave it. */
+private Object headers() { Query asked = query.query(); return asked.asOf() == Times.FOREVER ? asked.byDay() : List.of(asked.byDay(), asked.asOf()); }
+
+private Cohort whole() {
     return query.query().cohort();
   }
 
@@ -81,11 +86,11 @@ final class Tallies {
   }
 
   private Tally tally(long count, long members, Cohort cohort) {
-    boolean byDay = query.query().byDay();
+    
     return new Tally(
         count,
         members,
-        findings.fingerprints().isEmpty() ? 0 : meanings.of(List.of(cohort, byDay)));
+        findings.fingerprints().isEmpty() ? 0 : meanings.of(List.of(cohort, headers())));
   }
 
   private long fingerprint(int set) {

@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.model.AsWritten;
+import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.RepeatedTags;
+import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Selector;
@@ -43,20 +45,32 @@ final class EventTests {
       hasEnds = Selectors.has(selector, Selector.EndOf.class::isInstance);
     }
 
-    Optional<Event> start(Event stored) {
-      return accepts.test(new Item(stored, stored, false)) ? seen(stored) : Optional.empty();
+    Optional<Event> start(Event stored, long asOf) {
+      return accepts.test(new Item(stored, stored, false)) ? seen(stored, asOf) : Optional.empty();
     }
 
-    Optional<Event> end(Event stored) {
+    Optional<Event> end(Event stored, long asOf) {
       return hasEnds
-          ? seen(stored)
+          ? seen(stored, asOf)
               .flatMap(Event::atEnd)
               .filter(end -> accepts.test(new Item(stored, end, true)))
           : Optional.empty();
     }
 
     boolean reads(Event stored) {
-      return start(stored).isPresent() || end(stored).isPresent();
+      return start(stored, Times.FOREVER).isPresent() || end(stored, Times.FOREVER).isPresent();
+    }
+
+    private Optional<Event> seen(Event stored, long asOf) {
+      return seen(stored)
+          .filter(event -> event.localDate() <= asOf)
+          .map(
+              event -> {
+                End end = event.details().end();
+                return end != null && end.localDate() > asOf
+                    ? event.with(event.details().withEnd(End.OPEN))
+                    : event;
+              });
     }
 
     private Optional<Event> seen(Event stored) {
@@ -114,6 +128,7 @@ final class EventTests {
         yield item -> item.isEnd && spans.test(item.start());
       }
       case Selector.Written(Selector of) -> compile(of);
+      case Selector.Today today -> compile(today.of());
       case Selector.Valued valued -> filtered(valued, event -> passes(event, valued));
       case Selector.Dated dated -> filtered(dated, event -> passes(event, dated));
       case Selector.Tagged tagged -> filtered(tagged, event -> passes(event, tagged));

@@ -29,6 +29,7 @@ public final class Reference {
 
   /** Any UNDER in the query has been expanded. */
   public Reference(Query query) {
+    query.checkDated();
     this.query = query;
     this.tests = new EventTests(query.cohort());
   }
@@ -56,7 +57,7 @@ public final class Reference {
   }
 
   private Search search(Collection<Event> patientEvents) {
-    return new Search(new Timeline(patientEvents, tests, query.scale()));
+    return new Search(new Timeline(patientEvents, tests, query.scale(), query.asOf()));
   }
 
   /** A member's periods in order. The query must have exits. */

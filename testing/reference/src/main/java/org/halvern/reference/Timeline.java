@@ -20,12 +20,14 @@ final class Timeline {
   private final List<Event> events;
   private final EventTests tests;
   private final TimeScale scale;
+  private final long asOf;
   private final IdentityHashMap<Selector, Instants> instants = new IdentityHashMap<>();
 
   private final IdentityHashMap<Selector, Optional<Event>> earliestBirths = new IdentityHashMap<>();
 
-  Timeline(Collection<Event> events, EventTests tests, TimeScale scale) {
+  Timeline(Collection<Event> events, EventTests tests, TimeScale scale, long asOf) {
     this.events = events.stream().filter(event -> !event.deleted()).toList();
+    this.asOf = asOf;
     this.tests = tests;
     this.scale = scale;
   }
@@ -46,10 +48,12 @@ final class Timeline {
     EventTests.Test test = tests.of(selector);
     List<Event> seen = new ArrayList<>();
     for (Event event : events) {
-      test.start(event).ifPresent(seen::add);
-      test.end(event).ifPresent(seen::add);
+      test.start(event, asOf).ifPresent(seen::add);
+      test.end(event, asOf).ifPresent(seen::add);
     }
-    return seen;
+    return selector instanceof Selector.Today today && !seen.isEmpty()
+        ? List.of(today.asEvent())
+        : seen;
   }
 
   Stream<StepMatch> births(Selector selector, boolean once) {
@@ -98,7 +102,7 @@ final class Timeline {
   }
 
   private List<Event> births(Selector selector) {
-    return events.stream().filter(tests.of(selector)::reads).toList();
+    return seen(selector);
   }
 
   private static Stream<Event> counting(List<Event> some, List<Event> all) {

@@ -212,7 +212,11 @@ public final class ListTimelines implements Timelines {
       case Selector.Having having -> accepts(having.of(), event) && having.trait().isOf(event);
       case Selector.Measured measured ->
           accepts(measured.of(), event) && measured.measure().passes(event);
-      case Selector.Under _, Selector.TagIn _, Selector.EndOf _, Selector.Written _ ->
+      case Selector.Under _,
+          Selector.TagIn _,
+          Selector.EndOf _,
+          Selector.Written _,
+          Selector.Today _ ->
           throw new IllegalArgumentException();
     };
   }

@@ -25,6 +25,7 @@ public final class StudyGenerator {
   private final Random random;
   private final int stretch;
   private int offsetsGiven;
+  private boolean hasToday;
 
   /** Set while each selector is to be another code. */
   private @Nullable Iterator<String> codesInTurn;
@@ -99,6 +100,26 @@ public final class StudyGenerator {
     return settings + "(" + entries + ")" + (random.nextBoolean() ? exits(2) : "");
   }
 
+  /** One with TODAY, AS OF or both. */
+  public String queryOnADay() {
+    String asOf = pick("", "AS OF TODAY; ", "AS OF \"%s\"; ".formatted(date()));
+    hasToday = asOf.isEmpty() || random.nextBoolean();
+    String text = query();
+    int cohort = text.indexOf('(');
+    return text.substring(0, cohort)
+        + asOf
+        + (hasToday && random.nextBoolean()
+            ? "TODAY AND %s%s %s AND %s"
+                .formatted(
+                    count(), selector(), window(), pick(test(1), count() + code() + " " + window()))
+            : text.substring(cohort));
+  }
+
+  /** A date for the snapshot, in the middle of the timelines. */
+  public LocalDate today() {
+    return LocalDate.ofEpochDay(TinyDomain.START / DAY + (long) (TinyDomain.DAYS / 2) * stretch);
+  }
+
   /** One in which a row that ends before it starts may be censored, which is as rare. */
   public String queryOfCensoredRows() {
     return "AS WRITTEN; %s%s LASTING UNTIL THE EARLIEST OF (%sITS END, THE NEXT %s%s)"
@@ -171,6 +192,9 @@ public final class StudyGenerator {
   }
 
   private String operand(int depth) {
+    if (hasToday && random.nextInt(4) == 0) {
+      return "TODAY";
+    }
     return switch (random.nextInt(depth <= 0 ? 4 : 12)) {
       case 0 -> "(%s %s)".formatted(pick("FIRST", "LAST"), selector());
       case 4, 5 -> "(%s (%s))".formatted(pick("FIRST", "LAST"), step(depth - 1));

@@ -10,14 +10,16 @@ tokens {
   AS_WRITTEN, AT_ANY_TIME, CALLED, CLIPPED, CODES_OF, DATES_OF, DURING, END_OF, ENDING, EVENTS_OF,
   IN, IN_THE_SAME_SPAN_OF, IN_THE_SAME_VISIT, ITS_END, JOINED, LASTING, MAPPED_TO, NO_EARLIER_THAN,
   NO_LATER_THAN, OF, SAVED, THE_EARLIEST_OF, THE_END_OF, THE_NEXT, TIMES, WHERE,
-  WHOLLY_IN_THE_SAME_SPAN_OF
+  WHOLLY_IN_THE_SAME_SPAN_OF,
+  AS_OF, TODAY
 }
 
 query
   : (BY DAY SEMICOLON (AS_WRITTEN SEMICOLON)? | AS_WRITTEN SEMICOLON (BY DAY SEMICOLON)?)?
-    definition* cohort SEMICOLON? EOF
+    asOf? definition* cohort SEMICOLON? EOF
   ;
 
+asOf       : AS_OF date=(QUOTED | TODAY) SEMICOLON;
 definition : DEFINE name EQUAL cohort SEMICOLON;
 cohort     : operand (COMMA? link)* lasting? joined? clipped?;
 
@@ -51,7 +53,7 @@ joined     : JOINED WITHIN duration;
 clipped    : CLIPPED (FROM first=QUOTED (TO last=QUOTED)? | TO last=QUOTED);
 
 operand    : edge=(FIRST | LAST)? END_OF? atom filter*;
-atom       : MAPPED_TO? UNDER? QUOTED | SAVED QUOTED | name | OPEN cohort CLOSE;
+atom       : MAPPED_TO? UNDER? QUOTED | SAVED QUOTED | TODAY | name | OPEN cohort CLOSE;
 name       : NAME | NUMBER | WITH;
 
 filter

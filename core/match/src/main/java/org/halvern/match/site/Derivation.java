@@ -24,7 +24,11 @@ import org.halvern.model.query.Trait;
 record Derivation(Selector stored, boolean written, boolean atEnd, List<Predicate<Event>> tests) {
   static boolean isNeededFor(Selector selector) {
     return Selectors.has(
-        selector, part -> part instanceof Selector.EndOf || part instanceof Selector.Written);
+        selector,
+        part ->
+            part instanceof Selector.EndOf
+                || part instanceof Selector.Written
+                || part instanceof Selector.Today);
   }
 
   /** The selector's events are those of any of these. */
@@ -59,6 +63,8 @@ record Derivation(Selector stored, boolean written, boolean atEnd, List<Predicat
                           true,
                           List.of()))
               .toList();
+      // Inside an OR, only its holders are asked for.
+      case Selector.Today today -> of(today.of(), written);
       case Selector.Filtered filter ->
           of(filter.of(), written).stream().map(each -> each.filtered(filter, written)).toList();
       case Selector.Named _, Selector.Codes _, Selector.Under _ ->
@@ -112,9 +118,10 @@ record Derivation(Selector stored, boolean written, boolean atEnd, List<Predicat
         stored, written, atEnd, Stream.concat(tests.stream(), Stream.of(test)).toList());
   }
 
-  Optional<Event> apply(Event event) {
+  Optional<Event> apply(Event event, DateCut cut) {
     Event seen = written ? AsWritten.of(event) : event;
     return (atEnd ? seen.atEnd() : Optional.of(seen))
+        .filter(each -> cut.shows(seen.localDate()) && cut.shows(each.localDate()))
         .filter(each -> tests.stream().allMatch(test -> test.test(each)));
   }
 }

@@ -53,14 +53,16 @@ final class DerivedSelection implements Timelines.Selection {
 
   private final List<Part> parts = new ArrayList<>();
   private final boolean byDate;
+  private final DateCut cut;
 
-  DerivedSelection(Timelines store, Selector selector, boolean byDate) {
+  DerivedSelection(Timelines store, Selector selector, boolean byDate, DateCut cut) {
+    this.cut = cut;
     this.byDate = byDate;
     for (Derivation derivation : Derivation.of(selector)) {
       Selector stored = derivation.stored();
       Selector amended = new Selector.Measured(stored, new Measure.Amended());
       boolean hasAmended = derivation.written() && store.hasEvents(amended);
-      stored = hasAmended ? new Selector.Measured(stored, DATED) : stored;
+      stored = hasAmended ? new Selector.Measured(cut.of(stored, amended), DATED) : cut.of(stored);
       parts.add(
           new Part(
               derivation,
@@ -87,7 +89,10 @@ final class DerivedSelection implements Timelines.Selection {
   @Override
   public void markPatients(int from, int to, long[] bits) {
     for (Part part : parts) {
-      if (part.keepsStarts() || (!part.derivation.written() && part.derivation.tests().isEmpty())) {
+      if (cut.hidesAny()
+          ? part.keepsStarts() && part.amended == null
+          : part.keepsStarts()
+              || (!part.derivation.written() && part.derivation.tests().isEmpty())) {
         part.stored.markPatients(from, to, bits);
         continue;
       }
@@ -98,11 +103,12 @@ final class DerivedSelection implements Timelines.Selection {
       for (int first = 0; first < holders.length; first += lanes.length) {
         int[] patients =
             Arrays.copyOfRange(holders, first, Math.min(holders.length, first + lanes.length));
-        read(
-            part,
-            new Timelines.Batch(patients, lanes),
-            (_, _, _) -> true,
-            (lane, _) -> Bits.set(bits, patients[lane]));
+        var batch = new Timelines.Batch(patients, lanes);
+        if (part.keepsStarts() && !part.isAmendedIn(batch)) {
+          IntStream.of(patients).forEach(patient -> Bits.set(bits, patient));
+        } else {
+          read(part, batch, (_, _, _) -> true, (lane, _) -> Bits.set(bits, patients[lane]));
+        }
       }
     }
   }
@@ -188,8 +194,7 @@ final class DerivedSelection implements Timelines.Selection {
     }
   }
 
-  private static void read(
-      Part part, Timelines.Batch batch, Novelty isNew, Timelines.EventSink sink) {
+  private void read(Part part, Timelines.Batch batch, Novelty isNew, Timelines.EventSink sink) {
     Derivation derivation = part.derivation;
 
     part.stored.readEvents(
@@ -197,7 +202,7 @@ final class DerivedSelection implements Timelines.Selection {
         (lane, row) -> {
           Event stored = row.event();
           derivation
-              .apply(stored)
+              .apply(stored, cut)
               .filter(_ -> isNew.test(lane, stored, row.visit()))
               .ifPresent(event -> sink.accept(lane, Timelines.Row.of(event, row.visit())));
         });

@@ -5,20 +5,33 @@ import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Threshold;
 
-/** A store that also takes END OF and AS WRITTEN, by deriving their events from what it holds. */
-record DerivedTimelines(Timelines store) implements Timelines {
+/**
+ * A store that also takes END OF, AS WRITTEN and TODAY, by deriving their events from what it
+ * holds.
+ *
+ * @param asOf the last date that its selections see. Probes go by all dates, as under UNTIL.
+ */
+record DerivedTimelines(Timelines store, long asOf) implements Timelines {
   @Override
   public Selection select(Selector selector) {
-    return Derivation.isNeededFor(selector)
-        ? new DerivedSelection(store, selector, false)
-        : store.select(selector);
+    return selection(selector, false);
   }
 
   @Override
   public Selection selectDates(Selector selector) {
-    return Derivation.isNeededFor(selector)
-        ? new DerivedSelection(store, selector, true)
-        : store.selectDates(selector);
+    return selection(selector, true);
+  }
+
+  private Selection selection(Selector selector, boolean byDate) {
+    if (selector instanceof Selector.Today today) {
+      return new TodaySelection(select(today.of()), today);
+    }
+    var cut = new DateCut(asOf);
+    if (Derivation.isNeededFor(selector)) {
+      return cut.rowsOf(new DerivedSelection(store, selector, byDate, cut));
+    }
+    Selector stored = cut.of(selector);
+    return cut.rowsOf(byDate ? store.selectDates(stored) : store.select(stored));
   }
 
   /** For notes. It may say yes for an event whose end would fail a filter. */

@@ -51,6 +51,9 @@ final class Selections {
 
   /** Before any filter of values or dates. */
   double eventsPerPatient(int selector) {
+    if (program.selectors().get(selector) instanceof Selector.Today) {
+      return 1;
+    }
     return (double) shared.estimate(selector, () -> of(selector, false).estimatedEvents())
         / Math.max(1, sitePatients);
   }
@@ -92,7 +95,7 @@ final class Selections {
             && Set.of(AsWritten.TABLE, AsWritten.COLUMN).contains(tagged.key()))) {
       events = ((Selector.Filtered) events).of();
     }
-    return events instanceof Selector.Filtered;
+    return events instanceof Selector.Filtered && !(events instanceof Selector.Today);
   }
 
   /**

@@ -2,6 +2,8 @@ package org.halvern.model.query;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A set of patients. */
 public sealed interface Cohort {
@@ -11,6 +13,20 @@ public sealed interface Cohort {
       case Matching(Pattern.Periods periods) -> Optional.of(periods);
       case Intersection all -> all.included().getFirst().periods();
       case Matching _, Union _ -> Optional.empty();
+    };
+  }
+
+  /** The cohort with its {@link #periods} changed, if it has any. */
+  default Cohort mapPeriods(UnaryOperator<Pattern.Periods> change) {
+    return switch (this) {
+      case Matching(Pattern.Periods periods) -> new Matching(change.apply(periods));
+      case Intersection(List<Cohort> included, List<Cohort> excluded) ->
+          new Intersection(
+              Stream.concat(
+                      Stream.of(included.getFirst().mapPeriods(change)), included.stream().skip(1))
+                  .toList(),
+              excluded);
+      case Matching _, Union _ -> this;
     };
   }
 

@@ -66,6 +66,10 @@ public sealed interface Pattern {
       return !clip.equals(Range.ALWAYS) || !clipDates.equals(Range.ALWAYS);
     }
 
+    public Periods withClips(Range times, Range dates) {
+      return new Periods(entries, exits, gap, times, dates);
+    }
+
     /** Only a row as written can end before it starts. */
     public boolean mayEndEarly() {
       return Patterns.heads(entries).anyMatch(Selector.Written.class::isInstance);

@@ -23,6 +23,11 @@ public final class Patterns {
     return test.test(pattern) || leading(pattern).stream().anyMatch(part -> startsWith(part, test));
   }
 
+  /** Whether a match can start at TODAY, which is no event. */
+  public static boolean startsWithToday(Pattern pattern) {
+    return heads(pattern).anyMatch(Selector.Today.class::isInstance);
+  }
+
   private static List<Pattern> leading(Pattern pattern) {
     return switch (pattern) {
       case Pattern.Each _, Pattern.Births _, Pattern.Edge _ -> List.of();

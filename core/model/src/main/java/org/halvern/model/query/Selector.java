@@ -152,6 +152,28 @@ public sealed interface Selector {
     }
   }
 
+  /**
+   * A date alone, for each patient of whom {@code of} accepts an event. It is part of no other
+   * selector that is read for its times, and no store sees it.
+   *
+   * @param date its 00:00 UTC, or {@link Query#UNDATED}
+   */
+  record Today(Selector of, long date) implements Filtered {
+    public Today(long date) {
+      this(new Prefix(""), date);
+    }
+
+    @Override
+    public Today on(Selector other) {
+      return new Today(other, date);
+    }
+
+    public Event asEvent() {
+      return new Event(
+          "", 1, false, "", "", date, Double.NaN, "", Details.NONE.withDating(0, true));
+    }
+  }
+
   /** The unit that a comparison asks for. */
   sealed interface Unit {
     /** Any, but the query is refused if the compared values are stored in several. */

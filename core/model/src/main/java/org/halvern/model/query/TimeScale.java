@@ -1,5 +1,7 @@
 package org.halvern.model.query;
 
+import org.halvern.model.Times;
+
 /** How a query compares events' times. */
 public enum TimeScale {
   /** Every event counts as being at its local date. Time filters then test that. */
@@ -12,5 +14,10 @@ public enum TimeScale {
   LOCAL_DATES,
 
   /** As instants only, as under the rules of releases 0.1.0 and 0.2.0. Every day is a UTC day. */
-  INSTANTS
+  INSTANTS;
+
+  /** All times up to the end of a day, which is given as its 00:00. */
+  public Range through(long day) {
+    return new Range(-Times.FOREVER, this == BY_DAY ? day : day + Times.SECONDS_PER_DAY - 1);
+  }
 }

@@ -1,0 +1,60 @@
+package org.halvern.match.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.halvern.model.Times;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Patterns;
+import org.halvern.model.query.Probes;
+import org.halvern.model.query.Query;
+import org.halvern.model.query.Range;
+import org.halvern.model.query.Selector;
+
+/** Plans a whole query: its cohort, by the {@link Planner}, and what its headers ask for. */
+public final class QueryPlanner {
+  private QueryPlanner() {}
+
+  /** See {@link Planner#plan}. The last of the stages is the query's cohort. */
+  public static Plan plan(
+      Query query,
+      List<Cohort> stages,
+      Planner.Output output,
+      Probes probes,
+      ToDoubleFunction<Selector> eventsPerPatient) {
+    query.checkDated();
+    boolean readsEnds = output != Planner.Output.NONE && output != Planner.Output.INDEX;
+    List<Cohort> planned = new ArrayList<>();
+    for (Cohort stage : stages) {
+      boolean isLast = planned.size() == stages.size() - 1;
+      planned.add(
+          query.asOf() == Times.FOREVER || (isLast && readsEnds)
+              ? stage
+              : stage.mapPeriods(periods -> forStarts(periods, query)));
+    }
+    return Planner.plan(
+            planned,
+            query.scale(),
+            output,
+            probes,
+            selector ->
+                selector instanceof Selector.Today ? 1 : eventsPerPatient.applyAsDouble(selector))
+        .with(new Extras(query.asOf(), List.of()));
+  }
+
+  /** No event is seen after the day of AS OF, so clipping to that day takes no start away. */
+  private static Pattern.Periods forStarts(Pattern.Periods periods, Query query) {
+    Range cut = query.scale().through(query.asOf());
+    boolean isOnlyCut =
+        switch (query.scale()) {
+          case BY_DAY -> periods.clip().equals(cut);
+          case LOCAL_DATES ->
+              periods.clip().equals(Range.ALWAYS) && periods.clipDates().equals(cut);
+          case INSTANTS -> false;
+        };
+    return isOnlyCut && !Patterns.startsWith(periods.entries(), Pattern.Periods.class::isInstance)
+        ? periods.withClips(Range.ALWAYS, Range.ALWAYS)
+        : periods;
+  }
+}

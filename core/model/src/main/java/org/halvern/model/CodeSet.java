@@ -216,9 +216,10 @@ public final class CodeSet extends AbstractSet<String> {
     if (to - from <= ids.length) {
       return IntStream.range(from, to)
           .anyMatch(
-              at ->
-                  contains(new String(stored.utf8(at), UTF_8).substring(qualifier.length()))
-                      && test.test(at));
+              at -> {
+                long id = idIn(new String(stored.utf8(at), UTF_8).substring(qualifier.length()));
+                return Arrays.binarySearch(ids, id) >= 0 && test.test(at);
+              });
     }
     for (long id : ids) {
       byte[] code = (qualifier + ID_STEM + id).getBytes(UTF_8);

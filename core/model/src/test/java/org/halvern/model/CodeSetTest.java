@@ -63,6 +63,7 @@ class CodeSetTest {
       assertThat(Set.copyOf(found))
           .isEqualTo(
               codes.texts().filter(Set.copyOf(stored)::contains).collect(Collectors.toSet()));
+      assertThat(stored.placesOf(codes.set(), "")).doesNotHaveDuplicates();
     }
   }
 }

@@ -20,6 +20,8 @@ class Counts:
     """The columns `after` and `count`."""
     breakdown: pd.DataFrame | None
     """The columns `by` (sex, age or year), `label` and `count`, if it was asked for."""
+    by_site: pd.DataFrame | None
+    """The columns `site` and `count`, if it was asked for. A member may be at several sites."""
     person_years: float | None
     """With a breakdown of a query that has exits, as are `periods` and `open_periods`."""
     periods: int | None
@@ -40,6 +42,7 @@ def counts(answer: dict[str, Any]) -> Counts:
         blurred=answer.get("blurred", False),
         attrition=_counted(answer["attrition"], "after"),
         breakdown=_counted(cells, "by", "label") if breakdown else None,
+        by_site=_counted(answer["bySite"], "site") if "bySite" in answer else None,
         person_years=breakdown.get("personYears"),
         periods=breakdown.get("periods"),
         open_periods=breakdown.get("openPeriods"),

@@ -56,6 +56,7 @@ class Gateway:
         *,
         atlas: Atlas | None = None,
         snapshot: str | None = None,
+        sites: str | Sequence[str] | None = None,
         wait: float = 0,
         format: Literal["csv", "omop"] = "csv",
     ) -> pd.DataFrame:
@@ -63,7 +64,8 @@ class Gateway:
 
         If a site is missing it waits `wait` seconds for it, on the same snapshot, and then raises IncompleteAnswer.
         """
-        frame = frames.cohort(self._ask("/v1/cohorts", _question(query, atlas, snapshot) | {"format": format}, wait))
+        request = _question(query, atlas, snapshot) | _at(sites) | {"format": format}
+        frame = frames.cohort(self._ask("/v1/cohorts", request, wait))
         _warn(frame.attrs["unmatchedCodes"], frame.attrs["unmatchedTags"], frame.attrs["notes"])
         return frame
 
@@ -73,11 +75,14 @@ class Gateway:
         *,
         atlas: Atlas | None = None,
         snapshot: str | None = None,
+        sites: str | Sequence[str] | None = None,
         wait: float = 0,
         breakdown: bool = False,
+        by_site: bool = False,
     ) -> frames.Counts:
         """The cohort's size and attrition, which a token without the role `members` may ask for too."""
         request = _question(query, atlas, snapshot) | {"attrition": True, "breakdown": breakdown}
+        request |= _at(sites) | ({"bySite": True} if by_site else {})
         counts = frames.counts(json.loads(self._ask("/v1/queries", request, wait)))
         _warn(counts.unmatched, counts.unmatched_tags, counts.notes)
         return counts
@@ -138,6 +143,10 @@ def _question(query: str | None, atlas: Atlas | None, snapshot: str | None) -> d
         raise ValueError("give either a query or an ATLAS definition")
     question: dict[str, Any] = {"query": query} if atlas is None else {"atlas": _parsed(atlas)}
     return question if snapshot is None else question | {"snapshot": snapshot}
+
+
+def _at(sites: str | Sequence[str] | None) -> dict[str, Any]:
+    return {} if sites is None else {"sites": [sites] if isinstance(sites, str) else list(sites)}
 
 
 def _parsed(atlas: Atlas) -> Any:

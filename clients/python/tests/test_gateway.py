@@ -38,6 +38,11 @@ class AllSitesUp(unittest.TestCase):
         self.assertEqual(rows(GATEWAY.cohort(BLEEDS, snapshot=frame.attrs["snapshot"]["id"])), rows(frame))
         self.assertEqual(sorted(GATEWAY.cohort(BLEEDS, format="omop").subject_id), [-42, 7])
 
+    def test_sites_are_chosen_and_counted(self):
+        self.assertEqual(rows(GATEWAY.count(BLEEDS, by_site=True).by_site), ["a 2", "b 2"])
+        self.assertEqual(GATEWAY.count(BLEEDS, sites=("b", "a")).count, 2)
+        self.assertEqual(sorted(GATEWAY.cohort('"*" SINCE "2024-04-01"', sites="b").patient), ["9"])
+
     def test_a_gateway_that_declines_or_is_away_is_passed_over(self):
         with HTTPServer(("127.0.0.1", 0), Declining) as declining, socket.socket() as away:
             away.bind(("127.0.0.1", 0))

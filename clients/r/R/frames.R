@@ -1,9 +1,10 @@
 # Turns a gateway's replies into data frames.
 
-cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv") {
+cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv", sites = NULL) {
   export <- tempfile(fileext = ".zip")
   on.exit(unlink(export))
-  writeBin(ask(gateway, "/v1/cohorts", c(question(query, atlas, snapshot), format = format), wait), export)
+  request <- c(question(query, atlas, snapshot), at_sites(sites), format = format)
+  writeBin(ask(gateway, "/v1/cohorts", request, wait), export)
   frame <- read_table(export)
   frame[] <- Map(typed_column, names(frame), frame)
   record <- jsonlite::parse_json(unz(export, "cohort.json"))
@@ -11,8 +12,10 @@ cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 
   structure(frame, snapshot = record$snapshot, record = record)
 }
 
-count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, breakdown = FALSE) {
+count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, breakdown = FALSE,
+                         sites = NULL, by_site = FALSE) {
   request <- c(question(query, atlas, snapshot), attrition = TRUE, breakdown = breakdown)
+  request <- c(request, at_sites(sites), if (by_site) list(bySite = TRUE))
   answer <- parse_reply(ask(gateway, "/v1/queries", request, wait))
   warn_of(answer)
   cells_by <- function(by) {
@@ -24,6 +27,7 @@ count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, w
     blurred = isTRUE(answer$blurred),
     attrition = counted(answer$attrition, "after"),
     breakdown = if (breakdown) do.call(rbind, lapply(c("sex", "age", "year"), cells_by)),
+    by_site = if (by_site) counted(answer$bySite, "site"),
     person_years = answer$breakdown$personYears,
     periods = answer$breakdown$periods,
     open_periods = answer$breakdown$openPeriods,

@@ -25,6 +25,9 @@ question <- function(query, atlas, snapshot) {
   Filter(Negate(is.null), list(query = query, atlas = atlas, snapshot = snapshot))
 }
 
+# A list, so that one site is an array too.
+at_sites <- function(sites) if (!is.null(sites)) list(sites = as.list(as.character(sites)))
+
 parse_atlas <- function(atlas) {
   if (is.list(atlas)) return(as_utf8(atlas))
   if (!grepl("^\ufeff?\\s*\\{", as_utf8(atlas[1]))) atlas <- readLines(atlas, warn = FALSE, encoding = "UTF-8")

@@ -7,9 +7,10 @@
 \description{Runs a query or an ATLAS cohort definition, and gives data frames.}
 \usage{
 gateway(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9, crl_file = NULL)
-cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv")
+cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv",
+  sites = NULL)
 count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
-  breakdown = FALSE)
+  breakdown = FALSE, sites = NULL, by_site = FALSE)
 }
 \arguments{
   \item{url}{The address of any gateway, or those of several, which are tried in order.}
@@ -24,13 +25,15 @@ count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
   \item{snapshot}{The id of an earlier answer's snapshot, to get the same cohort again.}
   \item{wait}{The seconds to wait for a missing site, and finish on the same snapshot.}
   \item{format}{\code{"csv"}, or \code{"omop"} for OMOP's cohort table.}
+  \item{sites}{The names of the only sites whose events count. It needs the role \code{sites}.}
+  \item{by_site}{Whether to count the members at each site too. It needs that role as well.}
   \item{breakdown}{Whether to count by sex, age band and year too.}
 }
 \value{
 \code{cohort} gives one row for each member, or for each period if the cohort has exits. The attribute \code{record}
 says how it was made, and \code{attr(frame, "snapshot")$id} gives it again.
 
-\code{count_cohort} gives a list of \code{count}, \code{blurred}, the data frames \code{attrition} and \code{breakdown},
+\code{count_cohort} gives a list of \code{count}, \code{blurred}, the data frames \code{attrition}, \code{breakdown} and \code{by_site},
 \code{person_years}, \code{periods}, \code{open_periods}, \code{snapshot}, \code{reading}, \code{notes}, \code{unmatched} and \code{unmatched_tags}. A blurred "fewer than 11" is \code{NA}.
 }
 \section{Conditions}{

@@ -22,6 +22,8 @@ all_sites_up <- function(network) {
     grepl("tags .*k=typo", conditionMessage(caught(count_cohort(network, '"odd" WITH "k=typo"')))),
     identical(names(empty), c("patient", "index_date", "index_time")), nrow(empty) == 0,
     identical(counts$count, 2), !counts$blurred, identical(counts$attrition$count, c(3, 2)),
+    identical(rows(count_cohort(network, bleeds, by_site = TRUE)$by_site), c("a 2", "b 2")),
+    identical(cohort(network, '"*" SINCE "2024-04-01"', sites = "b")$patient, "9"),
     blurred$blurred, blurred$count %in% c(NA, 15),
     identical(refused$code, "bad_input"), grepl("line 1, column 1: .*DEFINE", conditionMessage(refused)),
     !grepl(network$token, utils::capture.output(print(network)), fixed = TRUE)

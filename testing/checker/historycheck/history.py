@@ -21,11 +21,12 @@ ABANDONED = -2
 OPEN = 1 << 62
 """The end of a span that never ends."""
 FEATURES = [
-    *("details", "spans", "exits", "sources", "waits"),
+    *("details", "spans", "exits", "sources", "waits", "sites"),
     *("error-codes", "private-certain-members", "blurring", "further-counts", "can-be-finished"),
 ]
 """What the first release lacks. `details` are ends, tags and bounds, `spans` are `END OF` and `DURING`, `waits` is
-`waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Releases up to 0.3.0 lack `can-be-finished`."""
+`waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Releases up to 0.3.0 lack `can-be-finished`,
+and the queries about `sites`."""
 
 Json = dict[str, Any]
 
@@ -45,6 +46,8 @@ class Event(NamedTuple):
     """`key=value;key=value`, sorted."""
     bound: str = ""
     """In place of a value: `<5`, `>=5` or `2..5`."""
+    site: str = ""
+    """Set only in a timeline that is being judged."""
 
 
 @dataclass

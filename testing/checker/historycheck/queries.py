@@ -2,10 +2,12 @@
 
 selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: since | until, of, time}
          | {op: compare, of, sign, value, unit} | {op: except, of, but} | {op: with, of, tag} | {op: end-of, of}
+         | {op: at, of, site}
 pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of}
          | {op: sequence, steps: [{gap, of, guards: [guard]}], within}
          | {op: periods, of, exits: [exit], joined, clipped}
 guard    = {of, least, most, side, range} | {age, sign, by_year} | {during, negated, range}
+         | {of, least, most, side, range, where, counts_sites}
 exit     = {offset, from_end} | {end_of} | {next}
 cohort   = pattern | {op: and, of, negated}
 query    = cohort | {op: by-day, of}
@@ -158,6 +160,8 @@ def text_of(tree: Json) -> str:
             return f'{_atom(tree["of"])} {tree["op"].upper()} "{iso(tree["time"])}"'
         case "with":
             return f'{_atom(tree["of"])} WITH "{tree["tag"]}"'
+        case "at":
+            return f'{_atom(tree["of"])} AT "{tree["site"]}"'
         case "end-of":
             return f"END OF {_atom(tree['of'])}"
         case "except":
@@ -208,7 +212,8 @@ def _step(step: Json) -> str:
         count = f"AT LEAST {guard['least']}" if guard["most"] is None else f"AT MOST {guard['most']}"
         count = {"AT LEAST 1": "", "AT MOST 0": "NOT"}.get(count, count)
         window = "BEFORE" if guard["side"] == "between" else _window(guard["side"], *guard["range"])
-        words += ["AND", count, _atom(guard["of"]), window, "IT"]
+        tally = "SITES OF" * guard.get("counts_sites", False)
+        words += ["AND", count, tally, _atom(guard["of"]), window, "IT", guard.get("where", "")]
     return " ".join(filter(None, words))
 
 

@@ -122,7 +122,13 @@ class Timeline:
         return {(start, end) for start, end in found if not pattern["within"] or end - start <= pattern["within"]}
 
     def _guarded(self, step: Json, previous: int, instant: int) -> bool:
+        placed = [guard for guard in step["guards"] if "where" in guard]
+        tied = (each for each in self._openers(step["of"]) if each.time == instant) if placed else ()
+        if placed and not any(all(self._placed(guard, each) for guard in placed) for each in tied):
+            return False
         for guard in step["guards"]:
+            if "where" in guard:
+                continue
             if "age" in guard or "during" in guard:
                 if not (self._aged if "age" in guard else self._during)(guard, instant):
                     return False
@@ -133,9 +139,22 @@ class Timeline:
             else:
                 sign = 1 if guard["side"] == "AFTER" else -1
                 count = sum(_in_range(sign * (other - instant), guard["range"]) for other in others)
-            if count < guard["least"] or (guard["most"] is not None and (self.partial or count > guard["most"])):
+            if not self._admits(guard, count):
                 return False
         return True
+
+    def _admits(self, guard: Json, count: int) -> bool:
+        return bool(count >= guard["least"] and (guard["most"] is None or not (self.partial or count > guard["most"])))
+
+    def _placed(self, guard: Json, own: Event) -> bool:
+        sign = 1 if guard["side"] == "AFTER" else -1
+        others = [
+            other
+            for other in self._select(guard["of"])
+            if _in_range(sign * (other.time - own.time), guard["range"])
+            and guard["where"] in ("", "AT THE SAME SITE" if other.site == own.site else "ELSEWHERE")
+        ]
+        return self._admits(guard, len({other.site if guard.get("counts_sites") else other.time for other in others}))
 
     def _aged(self, guard: Json, instant: int) -> bool:
         """A missing site may know the birth more exactly, which can raise the age or lower it."""
@@ -194,6 +213,8 @@ def _passes(test: Json, event: Event) -> bool:
             return in_unit and bool(numbers) and all(sign(number, test["value"]) for number in numbers)
         case "since" | "until":
             return bool((event.time >= test["time"]) == (test["op"] == "since"))
+        case "at":
+            return bool(event.site == test["site"])
         case "with":
             return test["tag"] in event.tags.split(";")
     raise ValueError(f"{test['op']} is no selector")

@@ -111,8 +111,10 @@ class Contents:
     def _judge_all(self, key: object, missing: Sequence[str], judge: Callable[[list[Event]], Any]) -> dict[str, Any]:
         question = json.dumps([key, missing])
         verdicts = self._verdicts[question + (json.dumps(self.descendants) if '"under"' in question else "")]
+        by_site = '"where"' in question or '"site"' in question
         for patient in set(self._changes[verdicts.changes_seen :]):
-            events = [event for event, site in self._timelines[patient].items() if site not in missing]
+            held = self._timelines[patient].items()
+            events = [event._replace(site=site) if by_site else event for event, site in held if site not in missing]
             verdict = judge(events)
             if verdict is None:
                 verdicts.by_patient.pop(patient, None)

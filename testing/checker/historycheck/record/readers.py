@@ -14,6 +14,7 @@ from ..eventfile import events_in
 from ..exits import ExitQueryMaker, has_periods
 from ..history import Answer, Export, History, Json, Query, UnnamedExport
 from ..names import Names, censuses_for
+from ..places import SiteQueryMaker
 from ..queries import QueryMaker, StudyQueryMaker, text_of
 from ..shortcuts import ExistenceQueryMaker
 from ..spans import SpanQueryMaker
@@ -25,6 +26,7 @@ _STUDY_QUERIES = 20
 _EXISTENCE_QUERIES = 10
 _SPAN_QUERIES = 30
 _EXIT_QUERIES = 30
+_SITE_QUERIES = 15
 _CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
@@ -59,6 +61,10 @@ class Readers:
             if "spans" in history.header.lacks:
                 trees = (tree for tree in trees if not re.search("END OF|DURING", text_of(tree)))
             self.queries += [self.note(tree, shortcut="details") for tree in islice(trees, _SPAN_QUERIES)]
+        if "sites" not in history.header.lacks:
+            random = Random(f"sites {history.header.seed}")
+            places = SiteQueryMaker(self._names, random, history.header.began_empty, writers.sites[:1])
+            self.queries += [self.note(places.cohort(), shortcut="sites") for _ in range(_SITE_QUERIES)]
         exits = ExitQueryMaker(self._names, Random(f"exits {history.header.seed}"), history.header.began_empty)
         wanted = _EXIT_QUERIES * ("exits" not in history.header.lacks)
         self.with_exits = [self.note(exits.cohort(), shortcut="exits") for _ in range(wanted)]

@@ -52,6 +52,28 @@ class WorkbenchTypedTextTest extends WorkbenchFixture {
   }
 
   @Test
+  void chosenSitesStayWithTheResultAndItsLink() throws IOException {
+    load("a", "here,WHERE:1,2024-01-01,,\n");
+    load("b", "there,WHERE:1,2024-01-01,,\nyonder,WHERE:1,2024-01-01,,\n");
+    browser.all("#with-by-site").getFirst().click();
+    browser.run("\"WHERE:1\" AT \"a\" OR \"WHERE:1\" AT \"b\"");
+    browser.sees(".count", "3");
+    browser.sees("#breakdown", "any event at each site");
+    browser.sees("#timeline", "at a");
+
+    browser.all("#only-sites").getFirst().sendKeys("b");
+    browser.sees("#outdated", "Run it again");
+    browser.run("\"WHERE:1\"");
+    browser.sees(".count", "2");
+    browser.photograph("chosenSites");
+
+    browser.openInANewTab(browser.driver.getCurrentUrl(), newToken("local", "members,sites"));
+    browser.sees(".count", "2");
+    browser.click("Run on the newest");
+    browser.sees(".complete", "Only the events of b count");
+  }
+
+  @Test
   void anEarlierVersionIsEditedIntoANewOneAndLosesNoTypedText() {
     CLUSTER.run("definitions save", "lab", "--", "-- first\nBY DAY; \"LAB:1\"").succeeded();
     CLUSTER.run("definitions save", "lab", "\"LAB:1\" -- second").succeeded();

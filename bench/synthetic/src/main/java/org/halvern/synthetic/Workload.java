@@ -33,6 +33,9 @@ public final class Workload {
   /** A second set with the same mix, which nobody tunes on. It is for final figures only. */
   public static final ImmutableList<Shape> KEPT_BACK_SHAPES = readShapes("kept-back-shapes.txt");
 
+  /** Each times one form of the language. They run only if they are named. */
+  public static final ImmutableList<Shape> FORM_SHAPES = readShapes("form-shapes.txt");
+
   private static final double GOLDEN_STEP = 0.6180339887498949;
   private static final double ROOT_STEP = Math.sqrt(2) - 1;
   private static final int MAX_REDRAWS = 10_000;

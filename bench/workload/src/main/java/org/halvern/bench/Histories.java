@@ -120,9 +120,9 @@ public final class Histories {
               (site, events) -> {
                 for (Event event : events) {
                   if (writtenIds.contains(event.id())) {
-                    corrected.put(new Key(site, event.id()), event);
+                    corrected.put(new Key(site, event.id()), event.heldBy(site));
                   } else {
-                    neverCorrected.add(event);
+                    neverCorrected.add(event.heldBy(site));
                   }
                 }
               });
@@ -150,7 +150,7 @@ public final class Histories {
           for (Event event : part.getValue()) {
             newest.merge(
                 new Key(part.getKey(), event.id()),
-                event,
+                event.heldBy(part.getKey()),
                 (a, b) -> a.revision() > b.revision() ? a : b);
           }
         }

@@ -42,7 +42,8 @@ public final class TokenCommand {
         required = true,
         split = ",",
         paramLabel = "ROLE",
-        description = "counts, members, write:SITE, export:SITE, audit:SITE, status or admin.")
+        description =
+            "counts, members, sites, write:SITE, export:SITE, audit:SITE, status or admin.")
     private List<String> roles = List.of();
 
     @Option(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.halvern.bench.Manifest;
 import org.halvern.bench.Stages;
 import org.halvern.bench.Target;
@@ -58,7 +59,7 @@ public final class WorkloadOptions {
       split = ",",
       paramLabel = "NAME",
       description =
-          "Only these shapes of query, or classes: everyday, heavy, adversarial. With OMOP, ids of definitions.")
+          "Only these shapes of query, or classes: everyday, heavy, adversarial, and outside the mix sites and values. With OMOP, ids of definitions.")
   private List<String> shapeNames = new ArrayList<>();
 
   @Option(
@@ -131,7 +132,7 @@ public final class WorkloadOptions {
     List<Shape> all =
         files != null
             ? files.library().shapes(keptBack)
-            : keptBack ? Workload.KEPT_BACK_SHAPES : Workload.SHAPES;
+            : keptBack ? Workload.KEPT_BACK_SHAPES : withNamedForms(Workload.SHAPES);
     require(!all.isEmpty(), "no definition is left; those whose id divides by 3 are --kept-back");
     for (String name : shapeNames) {
       require(
@@ -143,6 +144,18 @@ public final class WorkloadOptions {
         .filter(
             s -> shapeNames.isEmpty() || shapeNames.stream().anyMatch(name -> isCalled(s, name)))
         .toList();
+  }
+
+  private List<Shape> withNamedForms(List<Shape> mix) {
+    return shapeNames.stream()
+            .anyMatch(
+                name -> Workload.FORM_SHAPES.stream().anyMatch(form -> isFormCalled(form, name)))
+        ? Stream.concat(mix.stream(), Workload.FORM_SHAPES.stream()).toList()
+        : mix;
+  }
+
+  private static boolean isFormCalled(Shape form, String name) {
+    return form.name().equals(name) || (!name.contains("-") && form.name().startsWith(name + "-"));
   }
 
   public long querySeed() {
@@ -174,6 +187,9 @@ public final class WorkloadOptions {
   }
 
   private static boolean isCalled(Shape shape, String name) {
+    if (Workload.FORM_SHAPES.contains(shape)) {
+      return isFormCalled(shape, name);
+    }
     return shape.name().equals(name) || shape.queryClass().label().equals(name);
   }
 

@@ -39,6 +39,13 @@ final class AnswerText {
         out.printf(Locale.ROOT, "%14s  %s%n", shownCount(stage.path("count")), after);
       }
     }
+    if (body.has("bySite")) {
+      out.println("By site (a member may be at several):");
+      for (JsonNode row : body.path("bySite")) {
+        out.printf(
+            "%14s  %s%n", shownCount(row.path("count")), printable(row.path("site").asText()));
+      }
+    }
     if (body.has("breakdown")) {
       printBreakdown(body.path("breakdown"), out);
     }

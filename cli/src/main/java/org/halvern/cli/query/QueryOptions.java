@@ -5,9 +5,10 @@ import org.halvern.cli.common.Durations;
 import org.halvern.client.QueryRequest;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options {@code --snapshot}, {@code --timeout-ms} and {@code --wait}. */
+/** The options that a query and the export of its cohort share. */
 final class QueryOptions {
   @Option(
       names = "--snapshot",
@@ -28,12 +29,18 @@ final class QueryOptions {
           "Waits up to 90s, 10m or 2h: for a turn in a busy network, and for missing sites, to finish on the same snapshot.")
   private @Nullable String wait;
 
+  @Mixin private final SitesOption sites = new SitesOption();
+
+  @Option(names = "--by-site", description = "Adds the members at each site. Needs the role sites.")
+  private boolean bySite;
+
   QueryRequest request(QueryText.Asked asked) {
     if (timeoutMillis <= 0) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "--timeout-ms must be at least 1");
     }
     QueryRequest request =
         asked.request().atSnapshot(snapshot).withTimeout(Duration.ofMillis(timeoutMillis));
+    request = sites.applyTo(bySite ? request.withCountsBySite() : request);
     return wait == null ? request : request.withWait(Durations.parse("--wait", wait));
   }
 }

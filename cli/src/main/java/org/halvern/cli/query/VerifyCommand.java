@@ -43,6 +43,7 @@ public final class VerifyCommand extends HalvernCommand {
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final QueryText queryText = new QueryText();
+  @Mixin private final SitesOption sites = new SitesOption();
 
   @Option(
       names = "--snapshot",
@@ -56,7 +57,8 @@ public final class VerifyCommand extends HalvernCommand {
   public Integer call() throws IOException {
     QueryText.Asked asked = queryText.read();
     try (HalvernClient client = cluster.client()) {
-      Answer answer = client.query(asked.request().withMembers().atSnapshot(snapshot));
+      Answer answer =
+          client.query(sites.applyTo(asked.request()).withMembers().atSnapshot(snapshot));
       if (!(answer instanceof Answer.Complete complete)) {
         AnswerText.printCount(answer, out());
         return ExitCode.INCOMPLETE;
@@ -117,7 +119,8 @@ public final class VerifyCommand extends HalvernCommand {
           .expand(vocabulary);
     }
     SavedTexts saved = SavedTexts.usedBy(asked.text(), client.definitions(), _ -> {});
-    ParsedQuery query = ParsedQuery.parse(asked.text(), saved).onSnapshot(rules, answer.snapshotDate());
+    ParsedQuery query =
+        ParsedQuery.parse(asked.text(), saved).onSnapshot(rules, answer.snapshotDate());
     return version == 0 ? query : query.expand(NetworkVocabulary.fetch(client, version));
   }
 
@@ -126,6 +129,7 @@ public final class VerifyCommand extends HalvernCommand {
     try (var bruteForce = new BruteForce(new Reference(query.query()))) {
       try (var progress = ProgressDisplay.of(err(), "Reading events", ProgressDisplay.UNKNOWN)) {
         List.copyOf(answer.versions().keySet()).parallelStream()
+            .filter(sites::includes)
             .forEach(site -> export(client, site, answer.snapshotId(), bruteForce, progress));
       }
       try (var progress = ProgressDisplay.of(err(), "Brute force", BruteForce.PILES)) {

@@ -79,7 +79,7 @@ final class PracticeSites implements AutoCloseable {
     for (String name : SITES) {
       var options = new StoreOptions(4 * EVENTS_A_BATCH, 4 * EVENTS_A_BATCH, 1 << 20, false);
       EventStore store = EventStore.create(folder.resolve(name), options);
-      Site site = new Site(store, new SitePatients(), new SiteMatcher());
+      Site site = new Site(store, new SitePatients(), new SiteMatcher(name));
       sites.put(name, site);
       for (int patient = 0; patient < PATIENTS; patient++) {
         var _ = store.patients().number("p" + patient);

@@ -258,7 +258,8 @@ class MisleadingAnswersTest {
         (query, words) -> {
           String note = notes(sites, "--breakdown", query);
           assertThat(note).contains(words);
-          String advice = note.substring(note.indexOf("AS OF"), note.indexOf(';') + 1); assertThat(notes(sites, "--breakdown", advice + query)).isEmpty();
+          String advice = note.substring(note.indexOf("AS OF"), note.indexOf(';') + 1);
+          assertThat(notes(sites, "--breakdown", advice + query)).isEmpty();
           assertThat(
                   sites
                       .run("query", "--json", "--breakdown", counts, query.replace('\'', '"'))

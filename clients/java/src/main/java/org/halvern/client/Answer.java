@@ -21,6 +21,14 @@ public sealed interface Answer {
       return exact(body, "count");
     }
 
+    /** The members who have an event at each site. The request must have asked for them. */
+    public SortedMap<String, Long> bySite() {
+      var counts = ImmutableSortedMap.<String, Long>naturalOrder();
+      body.required("bySite")
+          .forEach(row -> counts.put(row.required("site").asText(), exact(row, "count")));
+      return counts.buildOrThrow();
+    }
+
     /** In no set order. The request must have asked for them. */
     public List<String> members() {
       return PackedJson.textsOf(body.required("members"));

@@ -3,6 +3,7 @@ package org.halvern.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query and its options. Immutable. */
@@ -27,6 +28,16 @@ public final class QueryRequest {
 
   public QueryRequest withMembers() {
     return with("members", true);
+  }
+
+  /** Builds timelines from these sites' events alone. It needs the role {@code sites}. */
+  public QueryRequest atSites(List<String> sites) {
+    return with("sites", sites);
+  }
+
+  /** Adds {@link Answer.Complete#bySite}. It needs the role {@code sites}. */
+  public QueryRequest withCountsBySite() {
+    return with("bySite", true);
   }
 
   /** Asks on the snapshot with this id, or on the newest if it is null. */

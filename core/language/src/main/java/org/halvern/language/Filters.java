@@ -35,6 +35,11 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
       boolean byDate = byDay || Literals.isDateAlone(filter.timeLimit().time);
       return new Selector.Dated(of, times.min(), Math.min(FOREVER, times.max() + 1), byDate);
     }
+    if (filter.site != null) {
+      Selector at = new Selector.At(of, Literals.text(filter.site));
+      origins.place(at, filter.site);
+      return at;
+    }
     if (filter.tag != null) {
       return tagged(of, filter.tag);
     }

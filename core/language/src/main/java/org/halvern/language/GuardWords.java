@@ -34,7 +34,12 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
         var windows = List.of(new Guard.Window(Anchor.START, Anchor.START, offsets, false));
         yield counted(
             new Guard.Counted(
-                new Pattern.Each(term), count, Tally.INSTANTS, windows, false, List.of()),
+                new Pattern.Each(term),
+                count,
+                Tally.INSTANTS,
+                windows,
+                Guard.Where.ANYWHERE,
+                List.of()),
             times);
       }
       case Guard.Counted counted -> counted(counted, times);
@@ -156,10 +161,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
             places.add(
                 ending(window) + times.range(window.offsets(), reading.edgeWords(window.from())));
           }
-          if (guard.sameVisit()) {
-            reading.note(Note.VISIT);
-            places.add("in the same visit");
-          }
+          addWhere(guard.where(), reading, places);
           String where = places.isEmpty() ? "at any time" : String.join(" and ", places);
           addCount(reading, depth, lead + where + ", ", guard.term(), guard.count(), guard.tally());
           for (Guard.Clip clip : guard.clips()) {
@@ -176,9 +178,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
             String from = window.from() == Anchor.END ? " its end" : "";
             places.add(ending(window) + times.brief(window.offsets(), "after") + from);
           }
-          if (guard.sameVisit()) {
-            places.add("same visit");
-          }
+          addWhere(guard.where(), places);
           guard.clips().forEach(clip -> places.add("same " + outliner.label(clip.spans())));
           return countBand(
               guard.windows().isEmpty() ? Side.AROUND : side(guard.windows().getFirst().offsets()),
@@ -187,6 +187,30 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
               outliner.label(guard.term()),
               places.isEmpty() ? "any time" : String.join(", ", places));
         });
+  }
+
+  private static void addWhere(Guard.Where where, Reading reading, List<String> places) {
+    switch (where) {
+      case ANYWHERE -> {}
+      case SAME_VISIT -> {
+        reading.note(Note.VISIT);
+        places.add("in the same visit");
+      }
+      case SAME_SITE, ELSEWHERE -> {
+        reading.note(Note.SITE);
+        if (places.isEmpty()) {
+          places.add("at any time");
+        }
+        places.add(
+            where == Guard.Where.SAME_SITE ? "at its own site" : "at a site other than its own");
+      }
+    }
+  }
+
+  private static void addWhere(Guard.Where where, List<String> briefPlaces) {
+    if (where != Guard.Where.ANYWHERE) {
+      briefPlaces.add(where.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    }
   }
 
   private static String ending(Guard.Window window) {
@@ -219,6 +243,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
           case CODES -> amount(count) + " code" + plural + "of events ";
           case CONCEPTS -> amount(count) + " standard concept" + plural + "of events ";
           case DATES -> amount(count) + " local date" + plural + "of events ";
+          case SITES -> amount(count) + " site" + plural + "with an event ";
         };
     if (tally == Tally.EVENTS || tally == Tally.CODES || tally == Tally.CONCEPTS) {
       reading.note(Note.EVENTS);

@@ -189,7 +189,7 @@ record Guards(Analyzer analyzer, Filters filters) {
       Matches term, Guard.Count count, Guard.Tally tally, List<PlaceContext> places) {
     List<Guard.Window> windows = new ArrayList<>();
     List<Guard.Clip> clips = new ArrayList<>();
-    boolean sameVisit = false;
+
     Size size = term.size();
     for (PlaceContext place : places) {
       if (place.window() != null) {
@@ -205,13 +205,21 @@ record Guards(Analyzer analyzer, Filters filters) {
         clips.add(new Guard.Clip(spans.pattern(), place.IN_THE_SAME_SPAN_OF() == null));
         size = size.plus(spans.size().lessOneStep());
       }
-      sameVisit |= place.IN_THE_SAME_VISIT() != null;
+
       size = size.plus(Size.PLACE).checked(place.getStart());
     }
-    return new Built(
+    Guard guard =
         new Guard.Counted(
-            term.pattern(), count, tally, List.copyOf(windows), sameVisit, List.copyOf(clips)),
-        size);
+            term.pattern(),
+            count,
+            tally,
+            List.copyOf(windows),
+            SitePlaces.where(places),
+            List.copyOf(clips));
+    if (guard.readsSite()) {
+      SitePlaces.checkHasSite(term.pattern(), places.getFirst().getStart());
+    }
+    return new Built(guard, size);
   }
 
   private Guard.Tally tally(TestContext test, Pattern term, Guard.Count count) {
@@ -227,6 +235,10 @@ record Guards(Analyzer analyzer, Filters filters) {
     }
     if (Patterns.startsWithToday(term)) {
       throw QueryTokens.error(words, "TODAY is no event. Leave out %s.".formatted(words.getText()));
+    }
+    if (words.getType() == QueryParser.SITES_OF) {
+
+      return Guard.Tally.SITES;
     }
     if (words.getType() != QueryParser.EVENTS_OF) {
       boolean byConcept = filters.asWritten() && filters.rules().countsWrittenConceptsById();

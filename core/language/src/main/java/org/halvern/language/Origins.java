@@ -60,7 +60,7 @@ final class Origins {
     return names.get(selector);
   }
 
-  /** Refuses a comparison or an UNDER for something that only the stored data could show. */
+  /** Refuses a comparison, an AT or an UNDER for something that only the stored data could show. */
   Refusal error(Selector selector, String message) {
     return new Refusal(
         Refusal.Kind.BAD_INPUT, message, Objects.requireNonNull(places.get(selector)));

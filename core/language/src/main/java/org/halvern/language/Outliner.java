@@ -150,6 +150,12 @@ record Outliner(Origins origins, TimeWords times) {
           filters(tagged.of(), base)
               + " with "
               + QueryTokens.shorten(tagged.key() + "=" + String.join(", ", tagged.values()));
+      case Selector.At(Selector of, String site) ->
+          filters(of, base) + " at " + QueryTokens.shorten(site);
+      case Selector.Measured(Selector of, Measure.HasTag tag) ->
+          filters(of, base)
+              + (tag.isThere() ? " with " : " without ")
+              + QueryTokens.shorten(tag.key());
       case Selector.TagIn in ->
           filters(in.of(), base)
               + " where "

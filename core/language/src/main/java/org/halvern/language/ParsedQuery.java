@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.halvern.language.Analyzer.Analysis;
 import org.halvern.model.Snapshot;
@@ -29,6 +30,7 @@ public final class ParsedQuery {
   private final Set<String> tagValues = new LinkedHashSet<>();
   private final IdentityHashMap<Selector, Selector> readings = new IdentityHashMap<>();
   private final boolean usesVocabulary;
+  private final List<Selector.At> namedSites;
   private final Supplier<DataChecks> dataChecks;
 
   /**
@@ -54,6 +56,8 @@ public final class ParsedQuery {
             .toList();
     List<Selector> parts = Selectors.partsOf(analysis.cohort());
     this.usesVocabulary = parts.stream().anyMatch(Selector.Under.class::isInstance);
+    this.namedSites =
+        parts.stream().filter(Selector.At.class::isInstance).map(Selector.At.class::cast).toList();
     for (Selector part : parts) {
       flattener.readingsOf(part).ifPresent(codes -> noteWritten(part, codes));
     }
@@ -151,6 +155,20 @@ public final class ParsedQuery {
   /** The rows of the attrition table. The last is the query itself; all share its selectors. */
   public List<Stage> stages() {
     return stages;
+  }
+
+  /** Whether it has an AT, in its own text or in a saved definition. */
+  public boolean namesSites() {
+    return !namedSites.isEmpty();
+  }
+
+  /** Refuses, at its place, an AT that names none of these. */
+  public void checkSites(Set<String> sites, UnaryOperator<String> objection) {
+    for (Selector.At at : namedSites) {
+      if (!sites.contains(at.site())) {
+        throw analysis.origins().error(at, objection.apply(QueryTokens.shorten(at.site())));
+      }
+    }
   }
 
   /** Whether the text has an UNDER, so that {@link #expand} is needed before it can run. */

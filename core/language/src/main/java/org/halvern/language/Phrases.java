@@ -97,7 +97,13 @@ final class Phrases {
               defined.contains(next.getText()) && !SavedTexts.isKeyword(tokens.get(at));
           default -> false;
         };
-    return defined.contains(tokens.get(at).getText()) && !beforeAtom;
+    boolean afterPhrase =
+        at > 0
+            && switch (tokens.get(at - 1).getType()) {
+              case QueryLexer.IT, QueryLexer.QUOTED, QueryLexer.CLOSE -> true;
+              default -> false;
+            };
+    return defined.contains(tokens.get(at).getText()) && !beforeAtom && !afterPhrase;
   }
 
   private static Token joined(int type, List<Token> words) {

@@ -43,6 +43,8 @@ final class Reading {
     UTC_END("An end with no time of day is the last second of that date in UTC."),
     EVENTS(
         "Events are stored rows: a row with two codes is one, and a copy at a second site is another."),
+    SITE(
+        "An event's site is the one that stores it, so a copy at another site is elsewhere. Events at one %s are judged singly, and one must pass all guards."),
     VISIT("A visit belongs to one site, and an event with no visit shares none.");
 
     private final String text;

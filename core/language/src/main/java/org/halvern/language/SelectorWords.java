@@ -113,6 +113,7 @@ final class SelectorWords {
       case Selector.Valued valued ->
           value(valued.comparison(), valued.threshold()) + unit(valued.unit());
       case Selector.Dated dated -> date(dated);
+      case Selector.At at -> "stored at the site " + quoted(at.site());
       case Selector.Tagged tagged ->
           "tagged " + quoted(tagged.key() + "=" + String.join(", ", tagged.values()));
       case Selector.TagIn in ->

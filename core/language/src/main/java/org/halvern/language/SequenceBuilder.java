@@ -48,6 +48,9 @@ final class SequenceBuilder {
           link.getStart(),
           "A guard needs one instant, and the operand before it contains THEN. Put the guard inside the parentheses, after the step that it is about: (a THEN b AND NOT c BEFORE IT).");
     }
+    if (built.guards().stream().anyMatch(Guard::readsSite)) {
+      SitePlaces.checkHasSite(operand.pattern(), link.getStart());
+    }
     guards.addAll(built.guards());
     size = size.plus(built.size()).checked(link.getStart());
     if (earlierSteps.isEmpty() && looksBack == null) {

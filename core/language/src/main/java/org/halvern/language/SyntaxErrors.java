@@ -178,6 +178,10 @@ final class SyntaxErrors extends BaseErrorListener {
             "Write guards without their AND, in parentheses: ANY OF (b EVER BEFORE IT, AGE > 65).";
         case QueryParser.TestContext test when test.anchor() != null ->
             "Write IT SINCE \"2020-01-01\", or ITS END NO EARLIER THAN 30 DAYS AFTER IT.";
+        case QueryParser.FilterContext filter when filter.AT() != null ->
+            is(LEAST) || is(QueryParser.MOST)
+                ? "A count must follow AND. Write AND before its AT."
+                : "Name the site in double quotes, as in AT \"north\", or write AT THE SAME SITE or AT ANY TIME.";
         case QueryParser.FilterContext filter when filter.WHERE() != null ->
             "Write WHERE \"days_supply\" > 30, or WHERE \"result\" IN (\"a\" OR \"b\").";
         default ->
@@ -251,6 +255,9 @@ final class SyntaxErrors extends BaseErrorListener {
                 .formatted(shown());
         case SECOND, MINUTE, HOUR, DAY, WEEK ->
             "%s is not part of a range here. Write WITHIN 30 DAYS, BEYOND 30 DAYS or FROM 1 DAY TO 30 DAYS."
+                .formatted(shown());
+        case QueryParser.ELSEWHERE, QueryParser.AT_THE_SAME_SITE ->
+            "%s is a place of a guard, and cannot follow THEN or stand alone. Write a AND b WITHIN 30 DAYS AFTER IT %<s."
                 .formatted(shown());
         case QueryParser.CALLED ->
             "CALLED names a guard, and follows it: a AND AGE >= 18 CALLED \"Adults\".";

@@ -43,7 +43,9 @@ final class Breakdowns {
           .ifPresent(
               index -> {
                 LocalDate date = dateOf(reference.indexDate(own).orElseThrow());
-                List<Event> seen = own.stream().filter(event -> event.localDate() <= query.asOf()).toList(); long age = age(seen, index, date, query.byDay());
+                List<Event> seen =
+                    own.stream().filter(event -> event.localDate() <= query.asOf()).toList();
+                long age = age(seen, index, date, query.byDay());
                 Stream.of(
                         "SEX " + sex(seen),
                         "AGE " + (age < 0 ? -1 : Math.min(90, age - age % 10)),

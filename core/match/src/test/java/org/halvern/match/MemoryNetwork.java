@@ -80,7 +80,7 @@ public final class MemoryNetwork {
               SitePatients patients = new SitePatients();
               patients.catchUp(version.patientCount(), stored.names(site)::get);
               sites.put(
-                  site, new Site(stored.timelines(site), patients, new SiteMatcher(), version));
+                  site, new Site(stored.timelines(site), patients, new SiteMatcher(site), version));
             });
   }
 
@@ -157,7 +157,7 @@ public final class MemoryNetwork {
           Request request = received.apply(RecordCodec.decode(bytes, Request.class));
           requests.add(request);
           patientsOfCall.add(stored.directory().sites().get(name));
-          SiteMatcher matcher = forgetsPlans ? new SiteMatcher() : site.matcher;
+          SiteMatcher matcher = forgetsPlans ? new SiteMatcher(name) : site.matcher;
           Reply reply =
               matcher.answer(
                   request,

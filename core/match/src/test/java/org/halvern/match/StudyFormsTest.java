@@ -48,24 +48,32 @@ class StudyFormsTest {
   /** Those below this have TODAY, AS OF or both. */
   private static final int DATED = -3_000_000;
 
+  /** Those below this ask about sites. */
+  private static final int OF_SITES = -4_000_000;
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
       StudyGenerator generator =
           new StudyGenerator(
-              seed, seed % 10 == 9 ? WIDEST_STRETCH : seed < 0 || seed % 3 == 0 ? 1 : 20);
+              seed,
+              seed % 10 == 9
+                  ? WIDEST_STRETCH
+                  : (seed < 0 && seed >= OF_SITES) || seed % 3 == 0 ? 1 : 20);
       String text =
           seed >= 0
               ? generator.query()
-              : seed < DATED
-                  ? generator.queryOnADay()
-                  : seed < SEPARATE
-                      ? generator.queryOfSeparateCodes()
-                      : seed < CENSORED
-                          ? generator.queryOfCensoredRows()
-                          : seed % 2 == 0
-                              ? generator.queryOfClippedSpans()
-                              : generator.query().replace("\"A\"", "\"*\"");
+              : seed < OF_SITES
+                  ? queryOfSites(generator.askingAbout(SITES), seed)
+                  : seed < DATED
+                      ? generator.queryOnADay()
+                      : seed < SEPARATE
+                          ? generator.queryOfSeparateCodes()
+                          : seed < CENSORED
+                              ? generator.queryOfCensoredRows()
+                              : seed % 2 == 0
+                                  ? generator.queryOfClippedSpans()
+                                  : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
@@ -80,6 +88,10 @@ class StudyFormsTest {
         assertThat(refusal).as(text).hasMessageContaining("steps and guards");
         return Optional.empty();
       }
+    }
+
+    private static String queryOfSites(StudyGenerator generator, int seed) {
+      return seed % 5 == 0 ? generator.query() : generator.queryOfSites();
     }
 
     private static List<SiteEvent> byCode(List<SiteEvent> events) {
@@ -126,6 +138,7 @@ class StudyFormsTest {
 
   private static Stream<Case> cases(int share) {
     return Streams.concat(
+            IntStream.range(OF_SITES - SEEDS / share, OF_SITES),
             IntStream.range(DATED - SEEDS / share / 2, DATED),
             IntStream.range(SEPARATE - SEEDS / share, SEPARATE),
             IntStream.range(CENSORED - SEEDS / share / 5, CENSORED),

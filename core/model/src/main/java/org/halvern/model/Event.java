@@ -86,9 +86,12 @@ public record Event(
                 details.withDating(end.dayShift(), end.dateAlone(), end.offset()).withEnd(null)));
   }
 
-  /** With a visit that no other site's events have, for pooling with theirs. */
+  /**
+   * For pooling with other sites' events: its visit, even an empty one, now follows the site's name
+   * and a slash.
+   */
   public Event heldBy(String site) {
-    return details.visit().isEmpty() ? this : with(details.withVisit(site + "/" + details.visit()));
+    return with(details.withVisit(site + "/" + details.visit()));
   }
 
   /** What the events of one stored row have in common. Rows that are alike have it too. */

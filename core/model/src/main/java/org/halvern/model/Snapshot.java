@@ -1,8 +1,10 @@
 package org.halvern.model;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.time.LocalDate;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A consistent cut: a version for every site, by site name.
@@ -50,6 +52,18 @@ public record Snapshot(
       int rules,
       Directory.Place directory) {
     this(id, sequence, sites, vocabularyVersion, rules, directory, Optional.empty());
+  }
+
+  /** The same cut, as if the network had only those of its sites that pass the test. */
+  public Snapshot only(Predicate<String> isKept) {
+    return new Snapshot(
+        id,
+        sequence,
+        ImmutableSortedMap.copyOfSorted(Maps.filterKeys(sites, isKept::test)),
+        vocabularyVersion,
+        rules,
+        directory,
+        date);
   }
 
   /** Whether some site may hold patients of whom nobody knows, so that no count has a bound. */

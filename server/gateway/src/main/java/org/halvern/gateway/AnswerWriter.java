@@ -32,6 +32,9 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     if (request.attrition()) {
       attrition();
     }
+    if (request.sites().bySite()) {
+      SiteChoice.writeRows(answer, disclosure(), json);
+    }
     List<String> notes = AnswerNotes.of(request, answer, asker);
     if (request.breakdown()) {
       var breakdown = new Breakdown(answer);
@@ -84,14 +87,17 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
       json.writeBooleanField("smallCountsHidden", true);
     }
     strings("notes", notes);
-    json.writeStringField("reading", answer.query().reading());
+    json.writeStringField("reading", answer.query().reading() + request.sites().reading());
+    if (!request.sites().names().isEmpty()) {
+      strings("sites", request.sites().names());
+    }
     json.writeObjectFieldStart("snapshot");
     json.writeStringField("id", answer.snapshot().id());
     if (answer.snapshot().date().isPresent()) {
       json.writeStringField("date", answer.snapshot().date().get().toString());
     }
     json.writeObjectFieldStart("versions");
-    for (var site : answer.snapshot().sites().entrySet()) {
+    for (var site : answer.whole().sites().entrySet()) {
       json.writeNumberField(site.getKey(), site.getValue().version());
     }
     json.writeEndObject();

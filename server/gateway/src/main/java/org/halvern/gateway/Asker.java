@@ -46,8 +46,8 @@ final class Asker {
   private static final int MEAN_BALLAST_BYTES = 256 << 10;
 
   /**
-   * Each row of attrition has noise of its own, so a long table can be averaged like as many
-   * queries. An everyday one counts as one.
+   * Each row of attrition or of sites has noise of its own, so a long table can be averaged like as
+   * many queries. An everyday one counts as one.
    */
   private static final int ROWS_PER_QUERY = 5;
 
@@ -79,7 +79,10 @@ final class Asker {
    * @param query as the snapshot reads it, and expanded
    */
   Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
-    int weight = request.attrition() ? Math.ceilDiv(query.stages().size(), ROWS_PER_QUERY) : 1;
+    int rows =
+        (request.attrition() ? query.stages().size() : 0)
+            + (request.sites().bySite() ? snapshot.sites().size() : 0);
+    int weight = Math.max(1, Math.ceilDiv(rows, ROWS_PER_QUERY));
     UnaryOperator<Plan> adapt = adapter(request, weight, snapshot, deadline);
     CompletableFuture<Question> planned = new CompletableFuture<>();
     Runnable planning =
@@ -91,7 +94,7 @@ final class Asker {
                     request.attrition(),
                     output,
                     totals.latest()::eventsPerPatient,
-                    adapt));
+                    plan -> adapt.apply(request.sites().bySite() ? plan.bySite() : plan)));
     Future<?> task = PLANNERS.submit(() -> Cancellation.run(planned::isCancelled, planning));
     try {
       deadline.await(task, "this gateway could not plan the query in time; try again");
@@ -117,7 +120,8 @@ final class Asker {
     if (blurring == null) {
       long question =
           Hashing.sha256()
-              .hashUnencodedChars(snapshot.id() + request.options() + request.text())
+              .hashUnencodedChars(
+                  snapshot.id() + snapshot.sites().keySet() + request.options() + request.text())
               .asLong();
       BlurKeys.Grant grant =
           BlurKeys.await(keys.spendQuery(principal.name(), question, weight), deadline);
@@ -172,6 +176,10 @@ final class Asker {
   /** An earlier list of members, less the certain ones, would be the missing site's patients. */
   boolean seesCertainMembers() {
     return principal.may(Permission.ADMIN);
+  }
+
+  void require(Permission permission) {
+    principal.require(permission);
   }
 
   String name() {

@@ -28,7 +28,16 @@ record CohortExport(QueryBody query, CohortTable table) {
   private static final int RECORD_VERSION = 1;
   private static final List<String> FIELDS =
       List.of(
-          "query", "atlas", "breakdown", "format", "cohortId", "snapshot", "timeoutMs", "waitMs");
+          "query",
+          "atlas",
+          "breakdown",
+          "sites",
+          "bySite",
+          "format",
+          "cohortId",
+          "snapshot",
+          "timeoutMs",
+          "waitMs");
 
   static CohortExport from(JsonNode body) {
     return new CohortExport(QueryBody.from(body, FIELDS).forExport(), table(body));

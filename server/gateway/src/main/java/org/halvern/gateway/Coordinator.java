@@ -36,6 +36,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
 import org.halvern.node.Deadline;
+import org.halvern.node.auth.Permission;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Scheduler;
 
@@ -80,6 +81,9 @@ record Coordinator(
     Deadline deadline = deadlineOf(request, startNanos);
     ParsedQuery written =
         request.atlas().isPresent() ? null : parse(request.text(), memory, startNanos, deadline);
+    if (written != null && written.namesSites()) {
+      asker.require(Permission.SITES);
+    }
     SavedTexts saved = written == null ? SavedTexts.NONE : written.saved();
     Attempt attempt = begin(request, saved, asker, startNanos);
     Snapshot snapshot = attempt.found.snapshot();
@@ -89,6 +93,7 @@ record Coordinator(
                 ? written
                 : translate(request.atlas().orElseThrow(), snapshot, memory, startNanos, deadline))
             .onSnapshot(snapshot.rules(), snapshot.date());
+    request.sites().check(query, attempt.whole);
     try {
       query = expand(query, snapshot, memory, deadline);
     } catch (Refusal refusal) {
@@ -131,6 +136,7 @@ record Coordinator(
       long startNanos,
       Deadline deadline,
       Snapshots.Found found,
+      Snapshot whole,
       CompletableFuture<Directory> directory,
       long snapshotNanos) {}
 
@@ -142,16 +148,26 @@ record Coordinator(
   private Attempt begin(QueryBody request, SavedTexts saved, Asker asker, long startNanos) {
     Deadline deadline = deadlineOf(request, startNanos);
     long asked = System.nanoTime();
-    Act act = Act.query(asker.name(), saved.appendedTo(request.text()), request.options());
-    Snapshots.Found found = joined(snapshots.take(request.snapshot(), act, deadline.left()));
+    Act act =
+        Act.query(asker.name(), saved.appendedTo(request.text()), request.options())
+            .at(request.sites().names().asList());
+    Snapshots.Found whole = joined(snapshots.take(request.snapshot(), act, deadline.left()));
+    Snapshots.Found found = request.sites().cut(whole);
     CompletableFuture<Directory> directory =
-        directories.covering(found.snapshot(), deadline.left());
+        directories.covering(whole.snapshot(), deadline.left());
     // A gateway that is far behind refuses at once, so that the client tries another.
     if (directory.isCompletedExceptionally()) {
       var _ = joined(directory);
     }
     return new Attempt(
-        request, asker, startNanos, deadline, found, directory, System.nanoTime() - asked);
+        request,
+        asker,
+        startNanos,
+        deadline,
+        found,
+        whole.snapshot(),
+        directory,
+        System.nanoTime() - asked);
   }
 
   private QueryResult finish(
@@ -196,6 +212,7 @@ record Coordinator(
     return new QueryResult(
         question,
         snapshot,
+        attempt.whole,
         ImmutableSortedSet.copyOf(outcome.missingSites()),
         found.lostSites(),
         found.canBeFinished(),

@@ -29,6 +29,7 @@ record QueryBody(
     boolean breakdown,
     boolean explain,
     boolean export,
+    SiteChoice sites,
     Optional<String> snapshot,
     Duration timeout,
     Duration siteWait) {
@@ -44,6 +45,8 @@ record QueryBody(
           "index",
           "breakdown",
           "explain",
+          "sites",
+          "bySite",
           "snapshot",
           "timeoutMs",
           "waitMs");
@@ -74,6 +77,7 @@ record QueryBody(
         flag(body, "breakdown"),
         flag(body, "explain"),
         /* export= */ false,
+        SiteChoice.of(field(body, "sites"), flag(body, "bySite")),
         text(body, "snapshot"),
         timeout(body),
         millis(body, "waitMs", 0).orElse(Duration.ZERO));
@@ -82,7 +86,8 @@ record QueryBody(
   /** With all that an exported cohort's table and record need. */
   QueryBody forExport() {
     return new QueryBody(
-        text, atlas, false, true, true, breakdown, explain, true, snapshot, timeout, siteWait);
+        text, atlas, false, true, true, breakdown, explain, true, sites, snapshot, timeout,
+        siteWait);
   }
 
   QueryBody at(String snapshotId) {
@@ -95,6 +100,7 @@ record QueryBody(
         breakdown,
         explain,
         export,
+        sites,
         Optional.of(snapshotId),
         timeout,
         siteWait);
@@ -137,6 +143,12 @@ record QueryBody(
     }
     if (breakdown) {
       options.add("breakdown");
+    }
+    if (!sites.names().isEmpty()) {
+      options.add("sites");
+    }
+    if (sites.bySite()) {
+      options.add("bySite");
     }
     return options;
   }

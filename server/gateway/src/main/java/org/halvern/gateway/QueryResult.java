@@ -16,10 +16,15 @@ import org.halvern.model.Snapshot;
 import org.halvern.model.query.Census;
 import org.halvern.model.query.Selector;
 
-/** All that can be said about one query. It is the exact cohort only if no site is missing. */
+/**
+ * All that can be said about one query. It is the exact cohort only if no site is missing.
+ *
+ * @param snapshot with only the sites that the request chose; {@code whole} has all
+ */
 record QueryResult(
     Question question,
     Snapshot snapshot,
+    Snapshot whole,
     ImmutableSortedSet<String> missingSites,
     ImmutableSet<String> lostSites,
     boolean snapshotCanBeFinished,

@@ -1,14 +1,15 @@
 package org.halvern.gateway;
 
-import org.halvern.model.Times;
-import org.halvern.model.query.Query;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.halvern.gateway.privacy.QueryHash;
 import org.halvern.gateway.privacy.Tally;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.merge.Findings;
+import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Query;
 
 /** An answer's counts, each with what fixes its noise. Only a blurred answer has fingerprints. */
 final class Tallies {
@@ -20,10 +21,15 @@ final class Tallies {
   private final QueryHash cellMeanings = new QueryHash(/* withIndex= */ true);
   private final int stages;
 
+  /** Those that the request chose, unless they are all. */
+  private final Set<String> sites;
+
   Tallies(QueryResult answer) {
     findings = answer.findings();
     query = findings.fingerprints().isEmpty() ? answer.query() : answer.query().unexpanded();
     stages = findings.stageCounts().size();
+    Set<String> chosen = answer.snapshot().sites().keySet();
+    sites = chosen.equals(answer.whole().sites().keySet()) ? Set.of() : chosen;
   }
 
   /** By the sites that answered. */
@@ -60,13 +66,13 @@ final class Tallies {
 
   /** One cell of a breakdown's table. */
   Tally cell(String table, String label, long count, long members) {
-    
+
     return new Tally(
         count,
         members,
         findings.fingerprints().isEmpty()
             ? 0
-            : cellMeanings.of(List.of(whole(), headers(), table, label)));
+            : atChosenSites(cellMeanings.of(List.of(whole(), headers(), table, label))));
   }
 
   /** With the cohort's own noise, a bound would differ from it only if some patient is in doubt. */
@@ -74,10 +80,22 @@ final class Tallies {
     return new Tally(count, members, meanings.of(List.of(cohort().meaning(), name)));
   }
 
-  /** A query without AS OF keeps the noise that earlier releases gave it. */
-private Object headers() { Query asked = query.query(); return asked.asOf() == Times.FOREVER ? asked.byDay() : List.of(asked.byDay(), asked.asOf()); }
+  /** The members who have an event at one site. */
+  Tally atSite(String site, long count, long members) {
+    return bound("at " + site, count, members);
+  }
 
-private Cohort whole() {
+  private long atChosenSites(long meaning) {
+    return sites.isEmpty() ? meaning : meanings.of(List.of(meaning, sites));
+  }
+
+  /** A query without AS OF keeps the noise that earlier releases gave it. */
+  private Object headers() {
+    Query asked = query.query();
+    return asked.asOf() == Times.FOREVER ? asked.byDay() : List.of(asked.byDay(), asked.asOf());
+  }
+
+  private Cohort whole() {
     return query.query().cohort();
   }
 
@@ -86,11 +104,13 @@ private Cohort whole() {
   }
 
   private Tally tally(long count, long members, Cohort cohort) {
-    
+
     return new Tally(
         count,
         members,
-        findings.fingerprints().isEmpty() ? 0 : meanings.of(List.of(cohort, headers())));
+        findings.fingerprints().isEmpty()
+            ? 0
+            : atChosenSites(meanings.of(List.of(cohort, headers()))));
   }
 
   private long fingerprint(int set) {

@@ -192,7 +192,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   private void startReplica(NodeConfig node) throws IOException {
     RpcServer server = new RpcServer(transport, node, () -> config);
-    SiteMatcher matcher = new SiteMatcher();
+    SiteMatcher matcher = new SiteMatcher(node.requireSite());
     server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
     server.handleBlocking(
         SiteCalls.SUMMARIZE, (asked, call) -> summarize(node.name(), matcher, asked, call));

@@ -8,7 +8,7 @@ import java.util.List;
  * @param who the name of their token
  * @param subject the text of a query, or what another act concerns
  * @param options what a query asked for besides its count
- * @param sites those that may read of it; a query gets the sites of its snapshot
+ * @param sites those that may read of it; a query with none gets the sites of its snapshot
  */
 public record Act(
     String who, String kind, String subject, List<String> options, List<String> sites) {
@@ -21,6 +21,11 @@ public record Act(
 
   public static Act query(String who, String text, List<String> options) {
     return new Act(who, QUERY, text, options, List.of());
+  }
+
+  /** The same act, of which only these sites may read. */
+  public Act at(List<String> chosen) {
+    return new Act(who, kind, subject, options, chosen);
   }
 
   /** An act that the site may read of. */

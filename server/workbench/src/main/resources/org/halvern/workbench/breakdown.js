@@ -21,9 +21,12 @@ const MOST_FROM_FEW = 10 + MOST_NOISE;
  * @returns {HTMLElement[]}
  */
 export function drawBreakdown(answer) {
-  const { breakdown } = answer;
-  if (!breakdown || answer.count === 0) return [];
+  const { breakdown, bySite } = answer;
+  const cells = bySite?.map(({ site, count }) => ({ label: site, count }));
+  const sites = cells ? [figure("Members with any event at each site", rows(cells, answer))] : [];
+  if (!breakdown || answer.count === 0) return sites;
   return [
+    ...sites,
     figure("Sex", rows(breakdown.sex.filter(isWorthShowing), answer)),
     figure("Age at the index", rows(breakdown.age.filter(isWorthShowing), answer)),
     years(breakdown.year, answer),

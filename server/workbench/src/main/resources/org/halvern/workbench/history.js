@@ -82,7 +82,7 @@ export class History {
       const when = new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
       const label = [
         element("strong", outcome === INCOMPLETE ? "warn" : "", outcome),
-        element("span", "hint", when),
+        element("span", "hint", when, question.sites && ` · ${question.sites.join(", ")}`),
         element("code", "has-codes", gist(question.query), "\n"),
         element("code", "has-codes", definedCodes(question.query), "\n"),
       ];
@@ -99,8 +99,8 @@ export class History {
 }
 
 /** @param {Question} question */
-function keyOf({ query, snapshot }) {
-  return `${snapshot} ${query}`;
+function keyOf({ query, snapshot, sites }) {
+  return `${snapshot} ${sites} ${query}`;
 }
 
 /**

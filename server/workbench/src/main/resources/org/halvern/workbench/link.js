@@ -1,6 +1,7 @@
 // A question as a link. It is all in the fragment, which browsers send to no server.
 
 import { digest } from "./digest.js";
+import { sitesIn } from "./site-choice.js";
 
 /** Browsers refuse an address not much longer than this. */
 const MOST_CHARACTERS = 500_000;
@@ -12,17 +13,18 @@ const VISIT_KEY = "halvern.visit";
  * Undefined if the query is too long for one.
  * @param {import("./types.js").Question} question
  */
-export function linkTo({ query, snapshot }) {
+export function linkTo({ query, snapshot, sites }) {
   // The check comes first, so that a link which is cut short still has it.
-  const check = checkOf({ query, snapshot });
+  const check = checkOf({ query, snapshot, sites });
   const fields = new URLSearchParams(snapshot ? { check, snapshot, query } : { check, query });
+  if (sites) fields.set("sites", `${sites}`);
   const link = `${location.origin}${location.pathname}#${fields}`;
   return link.length <= MOST_CHARACTERS ? link : undefined;
 }
 
 /** @param {import("./types.js").Question} question */
-function checkOf({ query, snapshot = "" }) {
-  return digest(`${snapshot} ${query}`);
+function checkOf({ query, snapshot = "", sites }) {
+  return digest(`${sites ? `${sites} ` : ""}${snapshot} ${query}`);
 }
 
 /** @param {string} [link] */
@@ -48,7 +50,8 @@ export function readLink() {
   showInAddressBar((history.state?.visit ?? visit()) === visit() ? location.href : undefined);
   const fields = new URLSearchParams(location.hash.slice(1));
   const [query, check] = [fields.get("query"), fields.get("check")];
-  const question = query ? { query, snapshot: fields.get("snapshot") ?? undefined } : undefined;
+  const [snapshot, sites] = [fields.get("snapshot") ?? undefined, sitesIn(fields.get("sites"))];
+  const question = query ? { query, snapshot, sites } : undefined;
   if (check === null) return { question, state: question?.snapshot ? "unchecked" : "whole" };
   return question && check === checkOf(question)
     ? { question, state: "whole" }

@@ -14,6 +14,7 @@ import { Runner } from "./runner.js";
 import { Saver } from "./saving.js";
 import { Session } from "./session.js";
 import { hasReturned } from "./sign-in.js";
+import { siteChoice } from "./site-choice.js";
 import { SiteHealth } from "./sites.js";
 
 /** @import { Question } from "./types.js" */
@@ -41,6 +42,7 @@ const session = new Session({
     if (draft && waiting) importer.replaceText(waiting.query);
     waiting ??= runner.unfinished;
     health.watch(session.has("status"));
+    siteChoice.allow(session.has("sites"));
     definitions.allow(session.has("counts") || session.has("members"));
     meaning.refresh();
     runner.reset();
@@ -66,6 +68,7 @@ const runner = new Runner({ editor, meaning, past, importer, session, run });
 
 /** @param {Question} question */
 function run(question) {
+  siteChoice.show(question.sites);
   waiting = session.holder ? undefined : question;
   if (!waiting) runner.run(question);
   else if (token.get()) runner.reset("It will run once the cluster can check your token.");
@@ -80,9 +83,10 @@ function open(question) {
 }
 
 async function runTheEditor() {
-  if (await importer.settled()) run({ query: editor.text });
+  if (await importer.settled()) run({ query: editor.text, sites: siteChoice.sites() });
 }
 
+siteChoice.onChange(() => runner.markIfOutdated());
 byId("run", HTMLButtonElement).addEventListener("click", runTheEditor);
 addEventListener("keydown", (event) => {
   if (event.defaultPrevented || document.querySelector("dialog[open]")) return;

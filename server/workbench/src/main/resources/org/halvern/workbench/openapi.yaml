@@ -36,6 +36,8 @@ paths:
                 index: {type: boolean, default: false, description: Needs the role members.}
                 attrition: {type: boolean, default: false}
                 breakdown: {type: boolean, default: false}
+                sites: {$ref: "#/components/schemas/ChosenSites"}
+                bySite: {type: boolean, default: false, description: Needs the role sites.}
                 snapshot: {$ref: "#/components/schemas/SnapshotId"}
                 timeoutMs: {$ref: "#/components/schemas/Timeout"}
                 waitMs: {$ref: "#/components/schemas/Wait"}
@@ -64,6 +66,8 @@ paths:
                 query: {$ref: "#/components/schemas/QueryText"}
                 atlas: {type: object, description: An ATLAS cohort definition or concept set.}
                 breakdown: {type: boolean, default: false}
+                sites: {$ref: "#/components/schemas/ChosenSites"}
+                bySite: {type: boolean, default: false, description: Needs the role sites.}
                 format: {type: string, enum: [csv, omop], default: csv}
                 cohortId: {type: integer, minimum: 1, maximum: 2147483647, description: For omop only; 1 if absent.}
                 snapshot: {$ref: "#/components/schemas/SnapshotId"}
@@ -1168,9 +1172,14 @@ components:
     Count:
       type: [integer, string]
       description: For a token without the role members, it is blurred, and may be "fewer than 11" or "withheld".
+    ChosenSites:
+      type: array
+      minItems: 1
+      items: {type: string}
+      description: Timelines are built from these sites' events alone. Needs the role sites.
     Roles:
       type: array
-      items: {type: string, pattern: "^(counts|members|status|admin|(write|export|audit):.+)$"}
+      items: {type: string, pattern: "^(counts|members|sites|status|admin|(write|export|audit):.+)$"}
     Error:
       type: object
       required: [error, code, retry]
@@ -1189,6 +1198,13 @@ components:
         count: {$ref: "#/components/schemas/Count"}
         unmatchedCodes: {$ref: "#/components/schemas/Texts"}
         unmatchedTags: {$ref: "#/components/schemas/Texts"}
+        bySite:
+          type: array
+          description: For each site, the members who have any event there.
+          items:
+            type: object
+            required: [site, count]
+            properties: {site: {type: string}, count: {$ref: "#/components/schemas/Count"}}
         breakdown:
           type: object
           required: [sex, age, year]
@@ -1209,6 +1225,7 @@ components:
         smallCountsHidden: {type: boolean, description: The same as blurred.}
         notes: {$ref: "#/components/schemas/Texts"}
         reading: {type: string}
+        sites: {$ref: "#/components/schemas/ChosenSites"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stats: {$ref: "#/components/schemas/Stats"}
         explain: {$ref: "#/components/schemas/Explain"}
@@ -1234,6 +1251,7 @@ components:
         smallCountsHidden: {type: boolean, description: The same as blurred.}
         notes: {$ref: "#/components/schemas/Texts"}
         reading: {type: string}
+        sites: {$ref: "#/components/schemas/ChosenSites"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stats: {$ref: "#/components/schemas/Stats"}
         explain: {$ref: "#/components/schemas/Explain"}

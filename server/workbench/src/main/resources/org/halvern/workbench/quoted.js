@@ -13,7 +13,7 @@ import { QUOTED } from "./highlighting.js";
 
 const COMMENT_OR_QUOTED = new RegExp(`--.*|${QUOTED.source}`, "g");
 const BEFORE_NO_CODE =
-  /(\b(SINCE|UNTIL|WITH|WHERE|TIMES|CALLED|SAVED|FROM|(?<!MAPPED\s+)TO)|[<=>]\s*[-+]?[.\d][-+.\de]*)$/i;
+  /(\b(SINCE|UNTIL|WITH|WHERE|TIMES|CALLED|SAVED|AT|CONVERTING|FROM|(?<!MAPPED\s+)TO)|[<=>]\s*[-+]?[.\d][-+.\de]*)$/i;
 const BEFORE_TAG = /\b(WITH|WHERE|TIMES)$/i;
 const LOOK_BACK = 200;
 

@@ -32,7 +32,8 @@ export function countIn(answer, count) {
  * @param {Setting} setting
  */
 export function drawComplete(answer, setting) {
-  const sites = counted(Object.keys(answer.snapshot.versions).length, "site");
+  const all = counted(Object.keys(answer.snapshot.versions).length, "site");
+  const sites = answer.sites ? `${answer.sites.length} of ${all}` : all;
   const doubtful = answer.unmatchedCodes.length + answer.unmatchedTags.length > 0;
   const facts = `Complete · ${sites} · ${shown(answer.stats.millis)} ms`;
   return element(
@@ -61,7 +62,16 @@ export function drawComplete(answer, setting) {
 
 /** @param {Answer} answer */
 function notes(answer) {
-  return answer.notes.map((note) => element("p", "notice note has-codes", note));
+  const only = answer.sites ? [`Only the events of ${answer.sites.join(", ")} count.`] : [];
+  return [...only, ...answer.notes].map((note) => element("p", "notice note has-codes", note));
+}
+
+/**
+ * The same question, on the newest snapshot.
+ * @param {Question} question
+ */
+function anew(question) {
+  return { ...question, snapshot: undefined };
 }
 
 /** @param {Answer} answer */
@@ -99,7 +109,7 @@ export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
   const { missingSites, lostSites, certainCount, maxCount, reachableCount } = answer;
   const next = canBeFinished(answer)
     ? button(["Finish on the same snapshot"], () => run(question), "primary")
-    : button(["Run on the newest snapshot"], () => run({ query: question.query }), "primary");
+    : button(["Run on the newest snapshot"], () => run(anew(question)), "primary");
   return element(
     "div",
     "incomplete",
@@ -144,7 +154,7 @@ export function drawRefusal(refusal, question, run, isMarked) {
     "div",
     "refused",
     element("p", "notice bad verbatim", element("strong", "", "No result. "), why),
-    lost && button(["Run on the newest snapshot"], () => run({ query: question.query })),
+    lost && button(["Run on the newest snapshot"], () => run(anew(question))),
     refusal.isOutage
       ? element("p", "busy inline", "It runs again once the cluster is back.")
       : refusal.status === 503 && button(["Try again"], () => run(question)),
@@ -224,7 +234,7 @@ function onNewest({ question, run }) {
     "p",
     "hint",
     "Events saved after this snapshot are not counted. ",
-    button(["Run on the newest"], () => run({ query: question.query }), "quiet"),
+    button(["Run on the newest"], () => run(anew(question)), "quiet"),
   );
 }
 
@@ -247,7 +257,8 @@ function actions(answer, { question, mayExport, timeoutMs }) {
       outcome.replaceChildren("Exporting…");
       remarks.append(outcome);
       try {
-        const name = `cohort-${format}-${question.snapshot}-${digest(question.query)}.zip`;
+        const asked = digest(question.query + (question.sites ?? ""));
+        const name = `cohort-${format}-${question.snapshot}-${asked}.zip`;
         save(await exportCohort(question, format, timeoutMs()), name);
         outcome.replaceChildren(`Saved ${name}: the table, and the record of how it was made.`);
       } catch (thrown) {

@@ -6,6 +6,7 @@ import { byId, element } from "./dom.js";
 import { linkTo, showInAddressBar } from "./link.js";
 import { lookUp, showNames } from "./names.js";
 import { canBeFinished, drawComplete, drawIncomplete, drawRefusal } from "./result.js";
+import { siteChoice } from "./site-choice.js";
 
 /** @import { Answer, Question } from "./types.js" */
 
@@ -29,6 +30,8 @@ export class Runner {
   #running = new AbortController();
   /** The query that the result belongs to. @type {string | undefined} */
   #answered;
+  /** The sites that it was limited to. @type {string[] | undefined} */
+  #sites;
   /** What to show if the run is cancelled now. @type {(() => void) | undefined} */
   #onCancel;
   #card = byId("result-card", HTMLElement);
@@ -57,7 +60,9 @@ export class Runner {
   }
 
   markIfOutdated() {
-    const outdated = this.#answered !== undefined && this.#answered !== this.#page.editor.text;
+    const outdated =
+      this.#answered !== undefined &&
+      (this.#answered !== this.#page.editor.text || `${this.#sites}` !== `${siteChoice.sites()}`);
     byId("outdated", HTMLElement).hidden = !outdated;
     this.#card.classList.toggle("stale", outdated);
     byId("breakdown-card", HTMLElement).classList.toggle("stale", outdated);
@@ -70,7 +75,11 @@ export class Runner {
     const { signal } = this.#running;
     const { query } = question;
     const { editor, meaning, run } = this.#page;
-    const breakdown = byId("with-breakdown", HTMLInputElement).checked;
+    const tables = {
+      breakdown: byId("with-breakdown", HTMLInputElement).checked,
+      bySite: siteChoice.countsBySite(),
+    };
+    this.#sites = question.sites;
     const cancelled = () => this.#show(element("p", "idle", "Cancelled."));
     this.#show(element("p", "idle busy", "Asking the sites…"), undefined, cancelled);
     byId("earlier-exports", HTMLElement).replaceChildren();
@@ -81,7 +90,7 @@ export class Runner {
     this.unfinished = question;
     try {
       const answer = await persist(
-        () => ask({ ...question, breakdown, timeoutMs: timeoutMs() }, signal),
+        () => ask({ ...question, ...tables, timeoutMs: timeoutMs() }, signal),
         signal,
         (refusal) => {
           const { isOutage, retryAfterMs } = refusal;
@@ -94,7 +103,7 @@ export class Runner {
       this.unfinished = undefined;
       this.#present(question, answer);
       if (!waited) this.#bringIntoView();
-      if (canBeFinished(answer)) await this.#finish(query, answer, breakdown, signal);
+      if (canBeFinished(answer)) await this.#finish(query, answer, tables, signal);
     } catch (thrown) {
       if (signal.aborted) return;
       this.unfinished = undefined;
@@ -109,11 +118,11 @@ export class Runner {
    * Asks on the answer's snapshot until its sites are back. Its bounds stay whatever goes wrong.
    * @param {string} query
    * @param {Answer} first
-   * @param {boolean} breakdown
+   * @param {{breakdown: boolean, bySite: boolean}} tables
    * @param {AbortSignal} signal
    */
-  async #finish(query, first, breakdown, signal) {
-    const question = { query, snapshot: first.snapshot.id };
+  async #finish(query, first, tables, signal) {
+    const question = { query, sites: first.sites, snapshot: first.snapshot.id };
     let answer = first;
     let shown = `${missingIn(answer)}`;
     this.unfinished = question;
@@ -121,7 +130,7 @@ export class Runner {
       while (canBeFinished(answer)) {
         answer = await persist(
           () =>
-            ask({ ...question, breakdown, waitMs: WAIT_MILLIS, timeoutMs: timeoutMs() }, signal),
+            ask({ ...question, ...tables, waitMs: WAIT_MILLIS, timeoutMs: timeoutMs() }, signal),
           signal,
           ({ message }) => {
             if (shown !== message) this.#present(question, answer, message);
@@ -148,7 +157,7 @@ export class Runner {
    */
   #present({ query, snapshot }, answer, obstacle) {
     const { meaning, past, importer, session, run } = this.#page;
-    const question = { query, snapshot: answer.snapshot.id };
+    const question = { query, sites: answer.sites, snapshot: answer.snapshot.id };
     const mayExport = session.has("members");
     const setting = { question, earlier: snapshot !== undefined, mayExport, timeoutMs, run };
     if (answer.status === "complete") {

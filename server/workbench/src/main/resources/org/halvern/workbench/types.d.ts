@@ -32,6 +32,8 @@ export interface Complete {
   attrition: { after: string; count: Count }[];
   snapshot: Snapshot;
   breakdown?: Breakdown;
+  sites?: string[];
+  bySite?: { site: string; count: Count }[];
   stats: { millis: number };
   blurred?: boolean;
 }
@@ -42,6 +44,7 @@ export interface Incomplete {
   missingSites: string[];
   canBeFinished: boolean;
   lostSites?: string[];
+  sites?: string[];
   certainCount: Count;
   maxCount?: Count;
   reachableCount: Count;
@@ -55,6 +58,8 @@ export type Answer = Complete | Incomplete;
 export interface Question {
   query: string;
   snapshot?: string;
+  /** Absent for all sites. */
+  sites?: string[];
 }
 
 export interface Holder {

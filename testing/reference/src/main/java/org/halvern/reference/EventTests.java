@@ -129,6 +129,7 @@ final class EventTests {
       }
       case Selector.Written(Selector of) -> compile(of);
       case Selector.Today today -> compile(today.of());
+      case Selector.At at -> filtered(at, event -> StepMatch.siteOf(event).equals(at.site()));
       case Selector.Valued valued -> filtered(valued, event -> passes(event, valued));
       case Selector.Dated dated -> filtered(dated, event -> passes(event, dated));
       case Selector.Tagged tagged -> filtered(tagged, event -> passes(event, tagged));

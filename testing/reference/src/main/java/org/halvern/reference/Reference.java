@@ -20,8 +20,8 @@ import org.halvern.model.query.UnitRules;
 
 /**
  * Answers one query by brute force. Safe for many threads. Events may come in any order and from
- * any sites, and are the live ones: revisions have been settled by the caller. A visit belongs to
- * one site, so the caller also tells two sites' visits apart, by {@link Event#heldBy}.
+ * any sites, and are the live ones: revisions have been settled by the caller. The caller also says
+ * which site holds each, by {@link Event#heldBy}.
  */
 public final class Reference {
   private final Query query;

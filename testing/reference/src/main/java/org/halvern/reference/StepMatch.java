@@ -14,7 +14,14 @@ import org.halvern.reference.Moment.Kind;
  * @param visit empty for none
  */
 record StepMatch(
-    Moment from, Moment to, boolean isSpan, String code, String concept, long date, String visit) {
+    Moment from,
+    Moment to,
+    boolean isSpan,
+    String code,
+    String concept,
+    long date,
+    String site,
+    String visit) {
   static StepMatch of(Event event, TimeScale scale) {
     Moment from =
         Moment.of(
@@ -45,11 +52,18 @@ record StepMatch(
         event.code(),
         AsWritten.conceptOf(event),
         event.localDate(),
-        event.details().visit());
+        siteOf(event),
+        event.details().visit().substring(event.details().visit().indexOf('/') + 1));
+  }
+
+  /** See {@link Event#heldBy}. */
+  static String siteOf(Event event) {
+    String visit = event.details().visit();
+    return visit.substring(0, Math.max(0, visit.indexOf('/')));
   }
 
   static StepMatch period(Moment from, Moment to) {
-    return new StepMatch(from, to, true, "", "", from.date(), "");
+    return new StepMatch(from, to, true, "", "", from.date(), "", "");
   }
 
   long start() {

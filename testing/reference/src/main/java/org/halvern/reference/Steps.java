@@ -192,9 +192,7 @@ final class Steps {
                       window.offsets(),
                       window.strict()));
     }
-    if (guard.sameVisit()) {
-      found = found.filter(row -> !row.visit().isEmpty() && row.visit().equals(step.visit()));
-    }
+    found = found.filter(row -> lies(row, guard.where(), step));
     for (Guard.Clip clip : guard.clips()) {
       StepMatch span = holding(clip.spans(), step.from()).orElse(null);
       found =
@@ -211,6 +209,17 @@ final class Steps {
       case CODES -> found.map(StepMatch::code).distinct().count();
       case CONCEPTS -> found.map(StepMatch::concept).distinct().count();
       case DATES -> found.map(StepMatch::date).distinct().count();
+      case SITES -> found.map(StepMatch::site).distinct().count();
+    };
+  }
+
+  private static boolean lies(StepMatch row, Guard.Where where, StepMatch step) {
+    boolean sameSite = row.site().equals(step.site());
+    return switch (where) {
+      case ANYWHERE -> true;
+      case SAME_VISIT -> sameSite && !row.visit().isEmpty() && row.visit().equals(step.visit());
+      case SAME_SITE -> sameSite;
+      case ELSEWHERE -> !sameSite;
     };
   }
 

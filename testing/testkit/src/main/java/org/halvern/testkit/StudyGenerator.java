@@ -27,6 +27,9 @@ public final class StudyGenerator {
   private int offsetsGiven;
   private boolean hasToday;
 
+  /** Those that its queries may name or tell apart. With none, it draws no number for them. */
+  private List<String> sites = List.of();
+
   /** Set while each selector is to be another code. */
   private @Nullable Iterator<String> codesInTurn;
 
@@ -36,6 +39,12 @@ public final class StudyGenerator {
   public StudyGenerator(long seed, int stretch) {
     this.random = TinyDomain.random(seed);
     this.stretch = stretch;
+  }
+
+  /** Its queries then have AT, ELSEWHERE, AT THE SAME SITE and SITES OF. */
+  public StudyGenerator askingAbout(List<String> names) {
+    sites = names;
+    return this;
   }
 
   public List<SiteEvent> patients(int count, List<String> sites) {
@@ -195,6 +204,9 @@ public final class StudyGenerator {
     if (hasToday && random.nextInt(4) == 0) {
       return "TODAY";
     }
+    if (!sites.isEmpty() && depth >= 0 && random.nextInt(3) == 0) {
+      return guardedBySites(depth - 1);
+    }
     return switch (random.nextInt(depth <= 0 ? 4 : 12)) {
       case 0 -> "(%s %s)".formatted(pick("FIRST", "LAST"), selector());
       case 4, 5 -> "(%s (%s))".formatted(pick("FIRST", "LAST"), step(depth - 1));
@@ -203,6 +215,73 @@ public final class StudyGenerator {
       case 8 -> periods(depth - 1);
       default -> selector();
     };
+  }
+
+  private String testOfSites(int depth) {
+    String term = depth < 0 ? selector() : eventStep(depth - 1);
+    String where = pick(" ELSEWHERE", " AT THE SAME SITE");
+    String window =
+        pick(
+            place(depth),
+            window().replace("ITS END", "IT"),
+            window().replace("ITS END", "IT"),
+            "AT ANY TIME");
+    String tally =
+        pick(
+            "",
+            "",
+            "",
+            "SITES OF ",
+            "SITES OF ",
+            "CODES OF ",
+            "DATES OF ",
+            term.contains("OR") ? "" : "EVENTS OF ");
+    boolean isAnywhere =
+        window.contains("VISIT") || (tally.startsWith("SITES") && random.nextInt(4) > 0);
+    return count() + tally + term + " " + window + (isAnywhere ? "" : where);
+  }
+
+  /** A step whose matches are events, and which may therefore be asked for their sites. */
+  private String eventStep(int depth) {
+    return switch (random.nextInt(depth < 0 ? 3 : 7)) {
+      case 0 -> "(%s %s)".formatted(pick("FIRST", "LAST"), selector());
+      case 3 -> guardedBySites(depth - 1);
+      case 4 -> "(%s %s)".formatted(pick("FIRST", "LAST"), guardedBySites(depth - 1));
+      case 5 -> "(%s OR %s)".formatted(guardedBySites(depth - 1), eventStep(depth - 1));
+      default -> selector();
+    };
+  }
+
+  private String guardedBySites(int depth) {
+    return "(" + withGuardsOfSites(depth) + ")";
+  }
+
+  private String withGuardsOfSites(int depth) {
+    String step = eventStep(depth - 1) + " AND ";
+    return step
+        + switch (random.nextInt(6)) {
+          case 0 -> testOfSites(depth - 1) + " AND " + testOfSites(depth - 1);
+          case 1 -> testOfSites(depth - 1) + " AND " + test(depth - 1);
+          case 2 ->
+              "%s OF (%s, %s, %s)"
+                  .formatted(
+                      pick("ANY", "NOT ALL", "AT LEAST 2"),
+                      testOfSites(depth - 1),
+                      test(depth - 1),
+                      testOfSites(depth - 1));
+          default -> testOfSites(depth);
+        };
+  }
+
+  /** A short one, in which sites decide more often than in a long one. */
+  public String queryOfSites() {
+    if (random.nextBoolean()) {
+      codesInTurn = Iterators.cycle("\"A\"", "\"B\"", "\"C\"", "\"D*\"");
+    }
+    return pick("", "", "BY DAY; ")
+        + pick("", "", selector() + " THEN WITHIN " + days(1) + " ")
+        + withGuardsOfSites(random.nextInt(2))
+        + pick("", "", "", " THEN " + selector(), exits(0));
   }
 
   private String test(int depth) {
@@ -332,6 +411,9 @@ public final class StudyGenerator {
   }
 
   private String filter() {
+    if (!sites.isEmpty() && random.nextBoolean()) {
+      return " AT \"%s\"".formatted(TinyDomain.pick(random, sites));
+    }
     return pick(
         " > 0 ANY UNIT",
         " >= 1.5 TIMES \"n\"",

@@ -11,6 +11,8 @@ tokens {
   IN, IN_THE_SAME_SPAN_OF, IN_THE_SAME_VISIT, ITS_END, JOINED, LASTING, MAPPED_TO, NO_EARLIER_THAN,
   NO_LATER_THAN, OF, SAVED, THE_EARLIEST_OF, THE_END_OF, THE_NEXT, TIMES, WHERE,
   WHOLLY_IN_THE_SAME_SPAN_OF,
+  AT_THE_SAME_SITE, ELSEWHERE, SITES_OF,
+
   AS_OF, TODAY
 }
 
@@ -38,12 +40,12 @@ test
   ;
 
 group      : quantity=(ANY | ALL)? OF OPEN test (COMMA test)* CLOSE;
-tally      : EVENTS_OF | CODES_OF | DATES_OF;
+tally      : EVENTS_OF | CODES_OF | DATES_OF | SITES_OF;
 
 place
   : ENDING? window
   | AT_ANY_TIME
-  | IN_THE_SAME_VISIT
+  | where=(IN_THE_SAME_VISIT | AT_THE_SAME_SITE | ELSEWHERE)
   | (IN_THE_SAME_SPAN_OF | WHOLLY_IN_THE_SAME_SPAN_OF) atom
   ;
 
@@ -60,6 +62,7 @@ filter
   : comparison (unit=QUOTED | ANY UNIT | TIMES times=QUOTED)?
   | timeLimit
   | WITH tag=QUOTED
+  | AT site=QUOTED
   | WHERE key=QUOTED (comparison | NOT? IN atom)
   ;
 

@@ -9,12 +9,13 @@ import org.halvern.match.plan.Leaf;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
+import org.halvern.model.query.Guard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out an {@link Op.NarrowCount}. The counted rows are put in groups by patient, visit and
- * kinds of edges, and each step searches its groups for the box that its limits make. So a long
- * window does not cost its length for every step.
+ * Works out an {@link Op.NarrowCount}. The counted rows are put in groups by patient, visit or
+ * site, and kinds of edges, and each step searches its groups for the box that its limits make. So
+ * a long window does not cost its length for every step.
  */
 final class NarrowCounts {
   private static final int ROWS_BETWEEN_CHECKS = 1 << 6;
@@ -24,7 +25,6 @@ final class NarrowCounts {
 
   private static final int DATE_END = 1;
   private static final int FIRST_DATE = 2;
-  private static final int ANY_KINDS = DATE_END | FIRST_DATE;
 
   private final Rows among;
   private final boolean areSpans;
@@ -50,16 +50,19 @@ final class NarrowCounts {
   /** 1 for each row that passes, and 0 for the others. */
   long[] test(Rows rows, IntFunction<Column> times) {
     List<Column> limits = test.limits().stream().map(limit -> times.apply(limit.time())).toList();
+    if (SiteCounts.suits(test, among, limits)) {
+      return SiteCounts.test(test, rows, among, limits, scratch);
+    }
     hasClocks = among.datings != null || limits.stream().anyMatch(each -> each.datings() != null);
     addDimensions(false);
     addDimensions(true);
     scratch.charge((long) LONGS_PER_ROW * among.size);
-    int[] order = IndirectSort.mergesort(0, among.size, (a, b) -> compare(a, among, b, kinds(b)));
+    int[] order = IndirectSort.mergesort(0, among.size, this::compare);
     RowTree tree =
         new RowTree(coordinates.toArray(long[][]::new), keys(), test.atLeast(), order, scratch);
     List<Group> groups = new ArrayList<>();
     for (int from = 0, to = 1; from < among.size; to++) {
-      if (to == among.size || compare(order[from], among, order[to], kinds(order[to])) != 0) {
+      if (to == among.size || compare(order[from], order[to]) != 0) {
         groups.add(new Group(order[from], tree.root(from, to)));
         from = to;
       }
@@ -72,15 +75,19 @@ final class NarrowCounts {
         Cancellation.check();
       }
       tree.startCount();
-      boolean mayShare = !test.sameVisit() || visit(rows, row) != 0;
+      boolean mayShare = test.where() != Guard.Where.SAME_VISIT || origin(rows, row) != 0;
       for (int at = firstGroup(groups, rows, row);
           mayShare
               && at < groups.size()
               && !tree.hasEnough()
-              && compare(groups.get(at).member, rows, row, ANY_KINDS) <= 0;
+              && compareWithStep(groups.get(at).member, rows, row) == 0;
           at++) {
-        fill(box, limits, row, kinds(groups.get(at).member));
-        tree.count(groups.get(at).root, box);
+        Group group = groups.get(at);
+        if (test.where() != Guard.Where.ELSEWHERE
+            || origin(among, group.member) != origin(rows, row)) {
+          fill(box, limits, row, kinds(group.member));
+          tree.count(group.root, box);
+        }
       }
       passes[row] = tree.hasEnough() ? 1 : 0;
     }
@@ -94,7 +101,7 @@ final class NarrowCounts {
     int low = 0;
     for (int high = groups.size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (compare(groups.get(middle).member, rows, row, 0) < 0) {
+      if (compareWithStep(groups.get(middle).member, rows, row) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -103,15 +110,27 @@ final class NarrowCounts {
     return low;
   }
 
-  /** Compares the group of a counted row with that of any row's patient and visit. */
-  private int compare(int counted, Rows rows, int row, int kinds) {
-    int order = Integer.compare(Keys.lane(among.starts[counted]), Keys.lane(rows.starts[row]));
-    order = order != 0 ? order : Long.compare(visit(among, counted), visit(rows, row));
-    return order != 0 ? order : Integer.compare(kinds(counted), kinds);
+  /** Compares the groups of two counted rows. */
+  private int compare(int one, int other) {
+    int order = Integer.compare(Keys.lane(among.starts[one]), Keys.lane(among.starts[other]));
+    order = order != 0 ? order : Long.compare(origin(among, one), origin(among, other));
+    return order != 0 ? order : Integer.compare(kinds(one), kinds(other));
   }
 
-  private long visit(Rows rows, int row) {
-    return test.sameVisit() && rows.visits != null ? rows.visits[row] : 0;
+  /** Whether a counted row's group comes before, among or after those that a step looks at. */
+  private int compareWithStep(int counted, Rows rows, int row) {
+    int order = Integer.compare(Keys.lane(among.starts[counted]), Keys.lane(rows.starts[row]));
+    return order != 0 || test.where() == Guard.Where.ELSEWHERE
+        ? order
+        : Long.compare(origin(among, counted), origin(rows, row));
+  }
+
+  private long origin(Rows rows, int row) {
+    return switch (test.where()) {
+      case ANYWHERE -> 0;
+      case SAME_VISIT -> RowOrigins.visit(rows, row);
+      case SAME_SITE, ELSEWHERE -> RowOrigins.site(rows, row);
+    };
   }
 
   private int kinds(int counted) {
@@ -161,6 +180,13 @@ final class NarrowCounts {
   private long @Nullable [] keys() {
     if (test.key() == Leaf.Key.EVENT) {
       return null;
+    }
+    if (test.key() == Leaf.Key.SITE) {
+      long[] sites = scratch.longs(among.size);
+      for (int row = 0; row < among.size; row++) {
+        sites[row] = RowOrigins.site(among, row);
+      }
+      return sites;
     }
     if (test.key() != Leaf.Key.NONE && among.keys != null) {
       return among.keys;

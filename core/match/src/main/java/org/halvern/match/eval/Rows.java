@@ -23,7 +23,7 @@ public final class Rows {
 
   public final long @Nullable [] keys;
 
-  /** 0 stands for none. */
+  /** See {@link RowOrigins}. */
   public final long @Nullable [] visits;
 
   /**

@@ -34,7 +34,9 @@ public record Cell(Table table, int label, long count, double sum, long fingerpr
     PERIODS,
     OPEN_PERIODS,
     /** Periods that end after today, and their seconds after it. */
-    FUTURE_PERIODS
+    FUTURE_PERIODS,
+    /** The place of a site among the snapshot's, which has some event of these members. */
+    SITE
   }
 
   /** One cell for each table and label, in their order. */

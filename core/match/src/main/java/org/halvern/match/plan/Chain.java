@@ -107,7 +107,7 @@ record Chain(List<Step> steps, long maxSeconds) {
               counted.count(),
               counted.tally(),
               counted.windows(),
-              counted.sameVisit(),
+              counted.where(),
               counted.clips());
       case Guard.Some some ->
           new Guard.Some(some.count(), some.guards().stream().map(Chain::copy).toList());

@@ -125,7 +125,7 @@ public final class EveryEvent implements Guard.Parts {
 
   private static boolean isAround(Guard.Counted guard) {
     return guard.tally() == Guard.Tally.INSTANTS
-        && !guard.sameVisit()
+        && guard.where() == Guard.Where.ANYWHERE
         && guard.clips().isEmpty()
         && guard.windows().size() == 1
         && guard.windows().getFirst().edge() == Anchor.START

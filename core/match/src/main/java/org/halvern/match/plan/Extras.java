@@ -9,11 +9,16 @@ import org.halvern.model.query.Selector;
  *
  * @param asOf sites cut their timelines after this date: see {@link Query#asOf}
  * @param covered the codes whose coverage each site gives
+ * @param anyEvent the selector of every event if members are counted by site, or {@link Unit#NONE}
  */
-public record Extras(long asOf, List<Selector> covered) {
-  public static final Extras NONE = new Extras(Times.FOREVER, List.of());
+public record Extras(long asOf, List<Selector> covered, int anyEvent) {
+  public static final Extras NONE = new Extras(Times.FOREVER, List.of(), Unit.NONE);
 
   public Extras covering(List<Selector> codes) {
-    return new Extras(asOf, codes);
+    return new Extras(asOf, codes, anyEvent);
+  }
+
+  Extras bySite(int selector) {
+    return new Extras(asOf, covered, selector);
   }
 }

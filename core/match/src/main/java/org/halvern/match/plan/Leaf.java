@@ -14,7 +14,7 @@ public record Leaf(
     Timelines.Extent extent,
     Ends ends,
     Key key,
-    boolean visits,
+    Origin origin,
     Dates dates) {
   /** Which time of an event its row starts at. */
   public enum Clock {
@@ -47,12 +47,25 @@ public record Leaf(
     EVENT,
     CODE,
     DATE,
-    CONCEPT;
+    CONCEPT,
+    /** Only a count has this: its rows are told apart by their {@link Origin}. */
+    SITE;
 
     /** Whether a row carries a number for it. */
     public boolean isCarried() {
-      return this != NONE && this != EVENT;
+      return this != NONE && this != EVENT && this != SITE;
     }
+  }
+
+  /**
+   * What a row's {@link org.halvern.match.eval.RowOrigins origin} says. Each serves for those
+   * before it.
+   */
+  public enum Origin {
+    NONE,
+    /** Its site. Nothing is read or sent for that, since the merge knows who sent it. */
+    SITE,
+    VISIT
   }
 
   /** What a row's {@link org.halvern.match.eval.Datings dating} says. */
@@ -65,12 +78,24 @@ public record Leaf(
   }
 
   public static Leaf instants(int selector, Clock clock, Timelines.Extent extent) {
-    return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, false, Dates.NONE);
+    return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, Origin.NONE, Dates.NONE);
+  }
+
+  public boolean visits() {
+    return origin == Origin.VISIT;
+  }
+
+  /** As a site reads it, all of whose rows have one site. */
+  public Leaf atHome() {
+    return origin == Origin.SITE
+        ? new Leaf(selector, clock, extent, ends, key, Origin.NONE, dates)
+        : this;
   }
 
   /** Whether its rows are instants with their local dates, and nothing more. */
   public boolean isDatedInstants() {
-    return equals(new Leaf(selector, Clock.TIME, extent, Ends.NONE, Key.NONE, false, Dates.SHOWN));
+    return equals(
+        new Leaf(selector, Clock.TIME, extent, Ends.NONE, Key.NONE, Origin.NONE, Dates.SHOWN));
   }
 
   /** As a blurred summary holds it: with no local dates, and the ranks of births as exact rows. */
@@ -81,12 +106,12 @@ public record Leaf(
         extent,
         ends,
         clock == Clock.BIRTH_RANK ? Key.EVENT : key,
-        visits,
+        origin,
         Dates.NONE);
   }
 
   /** Whether its rows are distinct starts and nothing more. */
   public boolean isPlain() {
-    return ends == Ends.NONE && key == Key.NONE && !visits && dates == Dates.NONE;
+    return ends == Ends.NONE && key == Key.NONE && origin == Origin.NONE && dates == Dates.NONE;
   }
 }

@@ -134,7 +134,7 @@ public sealed interface Op {
    *
    * @param key what makes rows count once
    */
-  record NarrowCount(int among, List<Limit> limits, int atLeast, boolean sameVisit, Leaf.Key key)
+  record NarrowCount(int among, List<Limit> limits, int atLeast, Guard.Where where, Leaf.Key key)
       implements Test {}
 
   /** The least or the greatest start or end of the rows that count. */

@@ -40,7 +40,7 @@ public final class QueryPlanner {
             probes,
             selector ->
                 selector instanceof Selector.Today ? 1 : eventsPerPatient.applyAsDouble(selector))
-        .with(new Extras(query.asOf(), List.of()));
+        .with(new Extras(query.asOf(), List.of(), Unit.NONE));
   }
 
   /** No event is seen after the day of AS OF, so clipping to that day takes no start away. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.halvern.match.eval.Datings;
+import org.halvern.match.eval.RowOrigins;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.RowsBuilder;
 import org.halvern.match.eval.Scratch;
@@ -186,7 +187,7 @@ final class EventRows implements Timelines.EventSink {
     }
     long key =
         switch (leaf.key()) {
-          case NONE, EVENT -> 0;
+          case NONE, EVENT, SITE -> 0;
           case CODE -> keyOf(event.code());
           case CONCEPT -> keyOf(AsWritten.conceptOf(event.event()));
           case DATE -> date / Times.SECONDS_PER_DAY;
@@ -195,7 +196,7 @@ final class EventRows implements Timelines.EventSink {
         Keys.of(lane, start),
         Keys.of(lane, last),
         key,
-        leaf.visits() ? event.visit() : 0,
+        leaf.visits() ? RowOrigins.atHome(event.visit()) : 0,
         Datings.ofRow(ofStart, ofLast));
   }
 

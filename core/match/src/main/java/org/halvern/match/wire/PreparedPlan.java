@@ -40,6 +40,10 @@ public final class PreparedPlan {
 
   public final String digest;
   public final List<Integer> tracked;
+
+  /** Whether its program has a filter that a site must work out before its store sees it. */
+  public final boolean hasHomeFilters;
+
   private final Map<Asked, Form> forms = new ConcurrentHashMap<>();
 
   private PreparedPlan(Plan plan, Slice bytes, int recordBytes) {
@@ -52,6 +56,9 @@ public final class PreparedPlan {
             .toString()
             .substring(0, 32);
     tracked = plan.tracked();
+    hasHomeFilters =
+        plan.program().selectors().stream()
+            .anyMatch(selector -> Selectors.has(selector, Selector.At.class::isInstance));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Evaluator;
+import org.halvern.match.eval.RowOrigins;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.RowsBuilder;
 import org.halvern.match.eval.Scratch;
@@ -79,12 +80,7 @@ public final class SummaryReader {
       boolean isDated = leaf.dates() != Leaf.Dates.NONE;
       long ofStart = isDated ? in.readSigned() : 0;
       long ofEnd = isDated && leaf.ends() != Leaf.Ends.NONE ? in.readSigned() : ofStart;
-      rows.add(
-          start,
-          end,
-          key,
-          visit == 0 ? 0 : ((long) site << Integer.SIZE) | visit,
-          Datings.ofRow(ofStart, ofEnd));
+      rows.add(start, end, key, RowOrigins.of(site, visit), Datings.ofRow(ofStart, ofEnd));
     }
   }
 

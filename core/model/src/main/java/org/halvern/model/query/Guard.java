@@ -39,12 +39,7 @@ public sealed interface Guard {
 
   /** An {@link Around} of any step, whose matches must lie in every window and place. */
   record Counted(
-      Pattern term,
-      Count count,
-      Tally tally,
-      List<Window> windows,
-      boolean sameVisit,
-      List<Clip> clips)
+      Pattern term, Count count, Tally tally, List<Window> windows, Where where, List<Clip> clips)
       implements Guard {}
 
   /** A {@link Between} of any step. It counts instants or events. */
@@ -81,7 +76,7 @@ public sealed interface Guard {
               counted.count,
               counted.tally,
               counted.windows,
-              counted.sameVisit,
+              counted.where,
               counted.clips.stream()
                   .map(clip -> new Clip(parts.term(clip.spans), clip.wholly))
                   .toList());
@@ -91,6 +86,15 @@ public sealed interface Guard {
           new During(parts.term(spans), from, offsets);
       case Some(Count count, List<Guard> guards) ->
           new Some(count, guards.stream().map(each -> each.map(parts)).toList());
+    };
+  }
+
+  /** Whether it depends on which site holds its own step. */
+  default boolean readsSite() {
+    return switch (this) {
+      case Counted counted -> counted.where == Where.SAME_SITE || counted.where == Where.ELSEWHERE;
+      case Some some -> some.guards.stream().anyMatch(Guard::readsSite);
+      default -> false;
     };
   }
 
@@ -114,7 +118,16 @@ public sealed interface Guard {
     CODES,
     DATES,
     /** See {@link AsWritten#conceptOf}. */
-    CONCEPTS
+    CONCEPTS,
+    SITES
+  }
+
+  /** Where what is counted lies, beside the step. A visit belongs to one site. */
+  enum Where {
+    ANYWHERE,
+    SAME_VISIT,
+    SAME_SITE,
+    ELSEWHERE
   }
 
   /**

@@ -174,6 +174,14 @@ public sealed interface Selector {
     }
   }
 
+  /** The events that one site holds. No store sees this: each site knows its own name. */
+  record At(Selector of, String site) implements Filtered {
+    @Override
+    public At on(Selector other) {
+      return new At(other, site);
+    }
+  }
+
   /** The unit that a comparison asks for. */
   sealed interface Unit {
     /** Any, but the query is refused if the compared values are stored in several. */

@@ -185,7 +185,11 @@ public final class CodeFilter {
           new EventFilter.Tagged(key, values);
       case Selector.Having(Selector _, Trait trait) -> new EventFilter.Has(trait);
       case Selector.Measured(Selector _, Measure measure) -> new EventFilter.Measured(measure);
-      case Selector.TagIn _, Selector.EndOf _, Selector.Written _, Selector.Today _ ->
+      case Selector.TagIn _,
+          Selector.EndOf _,
+          Selector.Written _,
+          Selector.Today _,
+          Selector.At _ ->
           throw notForStorage();
     };
   }

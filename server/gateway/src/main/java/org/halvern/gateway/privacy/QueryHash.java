@@ -57,6 +57,11 @@ public final class QueryHash {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     switch (node) {
       case null -> {}
+      // These two keep the noise that they had as a flag.
+      case Guard.Where where
+          when where == Guard.Where.ANYWHERE || where == Guard.Where.SAME_VISIT -> {
+        return hash(where == Guard.Where.SAME_VISIT, kept);
+      }
       case CodeSet codes -> {
         Long hash = known.get(codes);
         if (hash == null) {

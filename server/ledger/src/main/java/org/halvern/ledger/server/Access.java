@@ -69,7 +69,7 @@ final class Access {
           case GATEWAY ->
               Set.of(Act.QUERY, Act.VOCABULARY, Act.SHARED_IDS, Act.DEFINITION)
                       .contains(entry.getAct())
-                  && entry.getSitesCount() == 0;
+                  && (entry.getSitesCount() == 0 || entry.getAct().equals(Act.QUERY));
           case SITE ->
               Set.of(Act.EXPORT, Act.BACKUP).contains(entry.getAct())
                   && entry.getSitesList().equals(List.of(caller.requireSite()));

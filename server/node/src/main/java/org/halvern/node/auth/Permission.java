@@ -23,6 +23,9 @@ public record Permission(Action action, @Nullable String site) {
   /** See who is in a cohort, and so small counts too. */
   public static final Permission MEMBERS = new Permission(Action.MEMBERS, null);
 
+  /** Ask which site holds an event or a member, in a query that it may otherwise run. */
+  public static final Permission SITES = new Permission(Action.SITES, null);
+
   /** Change the cluster. */
   public static final Permission ADMIN = new Permission(Action.ADMIN, null);
 
@@ -33,6 +36,7 @@ public record Permission(Action action, @Nullable String site) {
     COUNT,
     VOCABULARY,
     MEMBERS,
+    SITES,
     WRITE,
     EXPORT,
     AUDIT,
@@ -59,6 +63,7 @@ public record Permission(Action action, @Nullable String site) {
       case COUNT -> "run queries";
       case VOCABULARY -> "read the vocabulary";
       case MEMBERS -> "see the members of a cohort";
+      case SITES -> "name sites in a query or count by site, which needs the role sites";
       case WRITE -> "write to site " + site;
       case EXPORT -> "export site " + site;
       case AUDIT -> "read the audit trail of site " + site;

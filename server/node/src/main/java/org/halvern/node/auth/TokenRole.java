@@ -18,6 +18,7 @@ public record TokenRole(Kind kind, @Nullable String site) {
   public enum Kind {
     COUNTS,
     MEMBERS,
+    SITES,
     WRITE,
     EXPORT,
     AUDIT,
@@ -53,6 +54,7 @@ public record TokenRole(Kind kind, @Nullable String site) {
           case COUNT -> kind == Kind.COUNTS || kind == Kind.MEMBERS;
           case VOCABULARY -> kind == Kind.COUNTS || kind == Kind.MEMBERS || kind == Kind.WRITE;
           case MEMBERS -> kind == Kind.MEMBERS;
+          case SITES -> kind == Kind.SITES;
           case WRITE -> kind == Kind.WRITE && ownSite;
           case EXPORT -> kind == Kind.EXPORT && ownSite;
           case AUDIT -> (kind == Kind.AUDIT || kind == Kind.EXPORT) && ownSite;

@@ -8,13 +8,17 @@ public final class Names {
 
   private Names() {}
 
+  public static boolean isValid(String name) {
+    return NAME.matcher(name).matches();
+  }
+
   /**
    * Returns the name if it is well formed.
    *
    * @throws IllegalArgumentException saying what a name may hold
    */
   public static String check(String what, String name) {
-    if (!NAME.matcher(name).matches()) {
+    if (!isValid(name)) {
       throw new IllegalArgumentException(
           "%s \"%s\" must be 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
               .formatted(what, name));

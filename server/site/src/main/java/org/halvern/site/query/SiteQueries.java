@@ -77,7 +77,7 @@ public final class SiteQueries implements AutoCloseable {
 
   private SiteQueries(
       NodeContext node, SiteViews views, MemoryBudget largeWork, SiteMatcher.PlanCheck check) {
-    this.matcher = new SiteMatcher(check);
+    this.matcher = new SiteMatcher(node.self().requireSite(), check);
     this.budget =
         new MemoryBudget(MEMORY_BYTES, "this replica is short of memory", Optional.empty())
             .within(largeWork);

@@ -43,9 +43,14 @@ These show that the tools work. The 32 cores were shared with about a hundred ot
 
 DuckDB's tables are sorted by person, and it runs Circe's script with statistics. Circe and Halvern [treat ties differently](../docs/atlas.md), so on more patients a count may differ without a fault in either.
 
+## Straight into a cluster
+
+Billions of rows would need their files on disk, and three times that while they load. So `generate --dir` passes 400,000 rows at a time through the real importer, and sends the events as plain loads, under the ids and the source that `load` gives. The sites keep no record of the source, so no delta can refresh it.
+
+The first version streamed events to the site as they were made, like the flat generator. Loads with many tags take turns at a replica, and each then spent its turn waiting for the importer. Now a load is spooled first, in about 150 MB.
+
 ## Not built
 
-- Loading straight into a cluster. Billions of rows now need their files on disk, at 17 bytes a row. `PopulationLoader` could send each site's batches from `OmopPopulation.fragmentsOf`, though the sites would then know of no source, and no load could refresh it.
 - Circe after live writes. The pool holds only the files, so `compare` refuses a cluster that `bench` has written to. It could ask on a snapshot from before the first write.
 - Corrections of a row's concept, patient or site, which the flat stream has. `OmopWrites` pairs events by code, and would have to pair them by row and column.
 - An OMOP turn in `bench/compare`.

@@ -5,55 +5,31 @@ Options that it does not know go to `halvern bench`.
 
 import argparse
 import json
-import math
-import os
 import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import fill
 import threads
 import timeline
 from machine import NETWORK, Machine, hosts_of
 from settings import SETTINGS, SITE, Clock
 
 QUICK_CHECKS = {"--checks-per-shape": "1", "--check-answers": "20", "--check-patients": "5000", "--check-chronic": "8"}
+OMOP_CHECKS = {"--check-patients": "1000", "--check-chronic": "1"}
 PROFILED = ("gateway-", "ledger-1", *(f"{site}-1" for site in list(NETWORK["shares"])[::14][:2]))
 # From its launch until the client asks its first query.
 CLIENT_START_SECONDS = 3
 LAST_ANSWER_SECONDS = 5
 SHAPE_ROW = re.compile(r"  [a-z][\w-]* +\d")
 SERVING_SECONDS = 300
-LOADS_AT_ONCE = 120
-MOST_LOADS_AT_A_SITE = 14
-# What a gateway's machine has memory for.
-GENERATORS_AT_ONCE = 12
-
-
-def load(machine: Machine) -> None:
-    """The gateways' machines make the events, as the sites' have no memory to spare.
-
-    A site gets loads in proportion to its size, so that all end at about the same time.
-    """
-    senders = hosts_of(role="gateway")
-    if machine.name not in senders:
-        return
-
-    def send(site: str) -> str:
-        loads = min(MOST_LOADS_AT_A_SITE, math.ceil(LOADS_AT_ONCE * NETWORK["shares"][site]))
-        words = ("--patients", NETWORK["patients"], "--site", site, "--threads", loads, "--loads-per-site", loads)
-        return f"{site}: " + machine.run("generate", "net", *words).strip()
-
-    machine.run("status", "net", "--wait", SERVING_SECONDS)
-    os.environ["HALVERN_OPTS"] = "-Xmx1g"
-    sites = list(NETWORK["shares"])[senders.index(machine.name) :: len(senders)]
-    with ThreadPoolExecutor(GENERATORS_AT_ONCE) as pool:
-        print(*pool.map(send, sites), "loaded", sep="\n")
 
 
 def bench(machine: Machine, options: argparse.Namespace, words: list[str]) -> None:
-    defaults = QUICK_CHECKS | {"--query-seed": str(int(time.time())), "--patients": str(NETWORK["patients"])}
+    defaults = QUICK_CHECKS | {"--query-seed": str(int(time.time()))}
+    defaults |= OMOP_CHECKS if fill.IS_OMOP else {"--patients": str(NETWORK["patients"])}
     own = SETTINGS[options.step].options.split()
     defaults.update(zip(own[::2], own[1::2], strict=True))
     words = words + [word for pair in defaults.items() if pair[0] not in words for word in pair]
@@ -132,7 +108,8 @@ def main() -> None:
         if not machine.is_client:
             machine.up()
     elif options.step == "load":
-        load(machine)
+        machine.run("status", "net", "--wait", SERVING_SECONDS)
+        fill.fill(machine)
     elif options.step == "status" and machine.is_client:
         print(f"{SITE}, which is slow or down in the settings, is on", *hosts_of(site=SITE))
         print(*machine.run("status", "net").splitlines()[-3:], sep="\n")

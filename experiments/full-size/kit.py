@@ -14,13 +14,13 @@ import uuid
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-FIRST_PORT = 7400
 # As in synthetic.Population.
 SITE_SIZE_OFFSET = 2.3
 # What a replica costs its host however small it is, as a part of the network's events.
 REPLICA_OVERHEAD = 0.001
 EVENTS_PER_PATIENT = 500
 DISK_BYTES_PER_PATIENT = 10_000
+OMOP_DISK_BYTES_PER_PATIENT = 22_000
 
 
 def site_shares(count: int) -> dict[str, float]:
@@ -46,7 +46,7 @@ def lay_out(options: argparse.Namespace) -> list[dict[str, object]]:
     nodes: list[dict[str, object]] = []
 
     def add(name: str, role: str, host: str, **more: str) -> None:
-        port = FIRST_PORT + 2 * sum(node["host"] == host for node in nodes)
+        port = options.first_port + 2 * sum(node["host"] == host for node in nodes)
         nodes.append({"name": name, "role": role, "host": host, "http": port, "rpc": port + 1, **more})
 
     for number, host in enumerate(options.ledger_hosts, 1):
@@ -55,7 +55,9 @@ def lay_out(options: argparse.Namespace) -> list[dict[str, object]]:
         add(f"gateway-{number}", "gateway", host, heap=options.gateway_heap)
     shares = site_shares(options.sites)
     for site, hosts in place(shares, options.site_hosts, options.replicas).items():
-        heap_mib = 768 + int(3 * EVENTS_PER_PATIENT * options.patients * shares[site]) // 2**20
+        # Loads of OMOP take turns by the heap.
+        per_patient = (6 if options.library else 3) * EVENTS_PER_PATIENT
+        heap_mib = 768 + int(per_patient * options.patients * shares[site]) // 2**20
         for number, host in enumerate(hosts, 1):
             add(f"{site}-{number}", "site", host, site=site, heap=f"{heap_mib}m")
     return nodes
@@ -66,7 +68,8 @@ def write_network(kit: Path, launcher: Path, options: argparse.Namespace) -> Non
     held = collections.Counter[object]()
     for node in nodes:
         held[node["host"]] += site_shares(options.sites).get(str(node.get("site")), 0) * options.patients
-    print(f"The fullest machine needs about {max(held.values()) * DISK_BYTES_PER_PATIENT / 2**30:.0f} GiB of disk.")
+    each = OMOP_DISK_BYTES_PER_PATIENT if options.library else DISK_BYTES_PER_PATIENT
+    print(f"The fullest machine needs about {max(held.values()) * each / 2**30:.0f} GiB of disk.")
     hosts = dict.fromkeys(node["host"] for node in nodes)
     lines = ["version: 1", f"cluster: {uuid.uuid4()}", "tls: true", "hosts:"]
     lines += ["- " + json.dumps({"name": h, "address": h, "bind": options.bind or h}) for h in hosts]
@@ -76,6 +79,9 @@ def write_network(kit: Path, launcher: Path, options: argparse.Namespace) -> Non
     bundle = ["bundle", "--dir", kit / "net", "--out", kit / "bundles"]
     subprocess.run([launcher, *bundle], check=True, stdout=subprocess.DEVNULL)
     network = {"patients": options.patients, "client": options.client_host, "nodes": nodes}
+    if options.library:
+        shutil.copyfile(options.library, kit / "library")
+        network["concepts"] = options.vocabulary_size
     (kit / "network.json").write_text(json.dumps(network | {"shares": site_shares(options.sites)}))
 
 
@@ -99,6 +105,9 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=60)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--patients", type=int, default=18_000_000)
+    parser.add_argument("--library", type=Path, help="ATLAS definitions: the data is then OMOP, and they the queries")
+    parser.add_argument("--vocabulary-size", type=int, default=6_000_000)
+    parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--gateway-heap", default="16g")
     parser.add_argument("--package", type=Path, help="another commit's `halvern package`, for the nodes")
     options = parser.parse_args()

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.halvern.bench.Manifest;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.client.QueryRequest;
@@ -45,7 +46,21 @@ class OmopBenchmarkTest {
     assertThat(CLUSTER.run(SHORT_RUN, "--omop", root, "--queries=1").expect(ExitCode.FAILED).out())
         .contains("WRONG 1 ");
 
-    load(files, "b");
+    String generate = "generate --vocabulary-size=3000 --events-per-load=9000 --library=" + EXAMPLE;
+    long eventsAtA = CLUSTER.run("export --site=a").succeeded().out().lines().count() - 1;
+    assertThat(CLUSTER.run(generate, "--site=a", "--patients=100").succeeded().out())
+        .contains(
+            "Vocabulary version 1:",
+            String.format(Locale.ROOT, "%,d events sent", eventsAtA),
+            "; 0 were new");
+    CLUSTER.run(generate, "--site=b", "--patients=100", "--from-patient=30").succeeded();
+    CLUSTER.run(generate, "--site=b", "--patients=30").succeeded();
+    assertThat(
+            CLUSTER
+                .run("generate --patients=9", "--library", EXAMPLE)
+                .expect(ExitCode.BAD_INPUT)
+                .err())
+        .contains("--vocabulary-size 3000");
     var request = QueryRequest.ofAtlas(new ObjectMapper().readTree(Files.readString(EXAMPLE)));
     assertThat(CLUSTER.client().query(request).requireComplete().count()).isBetween(3L, 90L);
     // Corrections can reach a loaded event only if its id is known.

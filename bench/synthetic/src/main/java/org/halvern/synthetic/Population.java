@@ -73,10 +73,12 @@ public final class Population implements SyntheticData {
         .toArray();
   }
 
-  /**
-   * Writes one site's events for the patients from {@code from} up to but not {@code to}, and
-   * returns how many.
-   */
+  @Override
+  public Population outlines() {
+    return this;
+  }
+
+  @Override
   public long write(String site, int from, int to, EventSink sink) throws IOException {
     int siteIndex = checkElementIndex(sites.indexOf(site), sites.size(), "site");
     long count = 0;

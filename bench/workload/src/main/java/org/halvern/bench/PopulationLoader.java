@@ -1,6 +1,8 @@
 package org.halvern.bench;
 
 import com.google.common.util.concurrent.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,12 +18,16 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.dataset.Spool;
 import org.halvern.synthetic.Population;
+import org.halvern.synthetic.SyntheticData;
+import org.halvern.synthetic.omop.OmopPopulation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a population into a cluster as bulk loads of one site and a range of patients each, with
- * nothing on disk. Loading again changes nothing, so a run that failed can just be repeated.
+ * Streams a population into a cluster as bulk loads of one site and a range of patients each.
+ * Loading again changes nothing, so a run that failed can just be repeated. Plans and progress
+ * count the events of the outlines, which for OMOP are rows.
  */
 public final class PopulationLoader {
   private static final int PATIENTS_PER_BLOCK = 256;
@@ -41,10 +47,11 @@ public final class PopulationLoader {
 
   private record Task(SiteQueue queue, Chunk chunk) {}
 
-  private final Population population;
+  private final SyntheticData data;
   private final int loadsPerSite;
   private final List<SiteQueue> queues = new ArrayList<>();
-  private final long totalEvents;
+  private final long plannedEvents;
+  private final AtomicLong sentEvents = new AtomicLong();
   private final AtomicLong storedEvents = new AtomicLong();
 
   /**
@@ -53,12 +60,13 @@ public final class PopulationLoader {
    * @param loadsPerSite how many loads one site gets at once
    */
   public PopulationLoader(
-      Population population,
+      SyntheticData data,
       Collection<String> sites,
       int fromPatient,
       long eventsPerLoad,
       int loadsPerSite) {
-    this.population = population;
+    this.data = data;
+    Population population = data.outlines();
     this.loadsPerSite = loadsPerSite;
     int blocks = Math.ceilDiv(population.patients() - fromPatient, PATIENTS_PER_BLOCK);
     int[] bounds =
@@ -86,11 +94,15 @@ public final class PopulationLoader {
       }
       queues.add(queue);
     }
-    totalEvents = queues.stream().mapToLong(queue -> queue.remainingEvents).sum();
+    plannedEvents = queues.stream().mapToLong(queue -> queue.remainingEvents).sum();
   }
 
-  public long totalEvents() {
-    return totalEvents;
+  public long plannedEvents() {
+    return plannedEvents;
+  }
+
+  public long sentEvents() {
+    return sentEvents.get();
   }
 
   /**
@@ -115,7 +127,9 @@ public final class PopulationLoader {
   private void work(HalvernClient client, LongConsumer progress) {
     try {
       for (Task task = next(null); task != null; task = next(task)) {
-        storedEvents.addAndGet(send(client, task.queue().site, task.chunk()).stored());
+        HalvernClient.Loaded loaded = send(client, task.queue().site, task.chunk());
+        sentEvents.addAndGet(loaded.events());
+        storedEvents.addAndGet(loaded.stored());
         progress.accept(task.chunk().events());
       }
     } catch (RuntimeException e) {
@@ -125,11 +139,21 @@ public final class PopulationLoader {
   }
 
   private HalvernClient.Loaded send(HalvernClient client, String site, Chunk chunk) {
+    if (data instanceof OmopPopulation) {
+      // Such loads take turns at a site, and must not spend theirs waiting for the importer.
+      try (var spool = new Spool()) {
+        data.write(site, chunk.fromPatient(), chunk.toPatient(), spool);
+        spool.finish();
+        return client.load(site, spool::copyTo);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     return client.load(
         site,
         out -> {
           EventStreamWriter stream = new EventStreamWriter(out);
-          population.write(site, chunk.fromPatient(), chunk.toPatient(), stream);
+          data.write(site, chunk.fromPatient(), chunk.toPatient(), stream);
           stream.finish();
         });
   }

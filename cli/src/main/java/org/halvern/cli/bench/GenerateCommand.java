@@ -2,6 +2,8 @@ package org.halvern.cli.bench;
 
 import static org.halvern.cli.bench.WorkloadOptions.require;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,12 +21,17 @@ import org.halvern.cli.common.HalvernCommand;
 import org.halvern.cli.common.InputFiles;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.cli.common.ShapeOptions;
+import org.halvern.cli.common.VocabularyUpload;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventFileWriter;
+import org.halvern.formats.Notation;
 import org.halvern.model.Draft;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.synthetic.Population;
+import org.halvern.synthetic.SyntheticData;
+import org.halvern.synthetic.omop.Library;
 import org.halvern.synthetic.omop.OmopFolder;
+import org.halvern.synthetic.omop.OmopPopulation;
 import org.halvern.synthetic.omop.OmopRecipe;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -34,7 +41,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "generate",
     description = {
-      "Makes synthetic patients, as event files, as OMOP, or straight into a cluster.",
+      "Makes synthetic patients, as flat events or as OMOP, in files or straight into a cluster.",
       "A patient has 500 events on average, so 200,000 patients are 100 million events. The same"
           + " seed and sites give the same events on any machine, and repeating a run changes"
           + " nothing."
@@ -60,19 +67,6 @@ public final class GenerateCommand extends HalvernCommand {
 
     @Option(names = "--gzip", description = "Writes SITE.csv.gz instead.")
     boolean gzip;
-
-    @Option(
-        names = "--library",
-        paramLabel = "FILE",
-        description =
-            "Writes OMOP instead, in sites/SITE and vocabulary, with the concepts of these ATLAS definitions (JSON, one after another).")
-    @Nullable Path library;
-
-    @Option(
-        names = "--vocabulary-size",
-        paramLabel = "N",
-        description = "With --library: concepts to invent (default: 6000000, as Athena has).")
-    @Nullable Integer concepts;
   }
 
   private static final class ToCluster {
@@ -103,7 +97,7 @@ public final class GenerateCommand extends HalvernCommand {
         names = "--events-per-load",
         defaultValue = "4000000",
         paramLabel = "N",
-        description = "The size of each load (default: ${DEFAULT-VALUE}).")
+        description = "About the size of each load (default: ${DEFAULT-VALUE}).")
     long eventsPerLoad;
   }
 
@@ -144,16 +138,33 @@ public final class GenerateCommand extends HalvernCommand {
       description = "Only these sites' shares.")
   private List<String> onlySites = new ArrayList<>();
 
+  @Option(
+      names = "--library",
+      paramLabel = "FILE",
+      description =
+          "Makes OMOP and its vocabulary instead, with the concepts of these ATLAS definitions (JSON, one after another). With --out, they go in sites/SITE and vocabulary.")
+  private @Nullable Path library;
+
+  @Option(
+      names = "--vocabulary-size",
+      paramLabel = "N",
+      description = "With --library: concepts to invent (default: 6000000, as Athena has).")
+  private @Nullable Integer concepts;
+
   @Override
   public Integer call() throws IOException, ExecutionException {
     require(
         patients >= 1 && patients <= MOST_PATIENTS,
         "--patients must be from 1 to " + MOST_PATIENTS);
     require(fromPatient >= 0 && fromPatient < patients, "--from-patient must be below --patients");
-    if (destination.files != null && destination.files.library != null) {
-      writeOmop(destination.files, destination.files.library);
+    if (library == null) {
+      require(concepts == null, "--vocabulary-size needs --library");
+    } else {
+      InputFiles.requireReadable(library);
+    }
+    if (destination.files != null && library != null) {
+      writeOmop(destination.files, library);
     } else if (destination.files != null) {
-      require(destination.files.concepts == null, "--vocabulary-size needs --library");
       writeFiles(destination.files);
     } else if (destination.cluster != null) {
       load(destination.cluster);
@@ -176,38 +187,67 @@ public final class GenerateCommand extends HalvernCommand {
                 s -> to.host == null || config.replicas(s).getFirst().host().name().equals(to.host))
             .toList();
     Path folder = to.cluster.directory().root();
-    Manifest.of(folder, population); // Refuses to mix two seeds' patients.
+    var omop = new OmopFolder(folder.toAbsolutePath().resolve("synthetic-omop"));
+    String described = library == null ? null : omop.root().toString();
+    Manifest.of(folder, population, described); // Refuses to mix two seeds' patients.
+    SyntheticData data = population;
+    long loadSize = to.eventsPerLoad;
+    if (library != null) {
+      data = new OmopPopulation(recipeOf(population), Library.read(library));
+      omop.growTo(recipeOf(population), library);
+      loadSize = (long) Math.ceil(loadSize / OmopRecipe.EVENTS_PER_ROW);
+      // Of the runs that fill a network together, one has the first site's first patients.
+      if (fromPatient == 0 && sites.contains(population.sites().getFirst())) {
+        loadVocabulary(to.cluster, recipeOf(population), library);
+      }
+    }
     long startNanos = System.nanoTime();
-    var loader =
-        new PopulationLoader(population, sites, fromPatient, to.eventsPerLoad, to.loadsPerSite);
+    var loader = new PopulationLoader(data, sites, fromPatient, loadSize, to.loadsPerSite);
     long stored;
     try (HalvernClient client = to.cluster.client();
-        var progress = ProgressDisplay.of(err(), "Loading", loader.totalEvents())) {
+        var progress = ProgressDisplay.of(err(), "Loading", loader.plannedEvents())) {
       stored = loader.load(client, to.threads, progress::add);
     }
-    Manifest.of(folder, population).save(folder);
+    Manifest.of(folder, population, described).save(folder);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     out()
         .printf(
             Locale.ROOT,
             "%s sent to %s in %.1f s (%,.0f a second); %,d were new%n",
-            counted(loader.totalEvents(), "event"),
+            counted(loader.sentEvents(), "event"),
             counted(sites.size(), "site"),
             seconds,
-            loader.totalEvents() / seconds,
+            loader.sentEvents() / seconds,
             stored);
   }
 
-  private void writeOmop(ToFiles to, Path library) throws IOException {
-    int concepts = Objects.requireNonNullElse(to.concepts, OmopRecipe.ATHENA_CONCEPTS);
+  private void loadVocabulary(ClusterOptions cluster, OmopRecipe recipe, Path library)
+      throws IOException {
+    var files = new OmopFolder(Files.createTempDirectory("halvern-omop"));
+    try (HalvernClient client = cluster.client()) {
+      try (var progress =
+          ProgressDisplay.of(err(), "Inventing concepts", ProgressDisplay.UNKNOWN)) {
+        var _ = files.write(recipe, library, List.of(), progress::add);
+      }
+      VocabularyUpload.load(client, files.vocabulary(), Notation.DEFAULT, out(), err());
+    } finally {
+      MoreFiles.deleteRecursively(files.root(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private OmopRecipe recipeOf(Population population) {
+    int size = Objects.requireNonNullElse(concepts, OmopRecipe.ATHENA_CONCEPTS);
     require(
-        concepts >= 1 && concepts <= OmopRecipe.ATHENA_CONCEPTS,
+        size >= 1 && size <= OmopRecipe.ATHENA_CONCEPTS,
         "--vocabulary-size must be from 1 to " + OmopRecipe.ATHENA_CONCEPTS);
-    require(fromPatient == 0, "--from-patient cannot be used with --library");
-    InputFiles.requireReadable(library);
+    return new OmopRecipe(seed, population.sites(), patients, size);
+  }
+
+  private void writeOmop(ToFiles to, Path library) throws IOException {
+    require(fromPatient == 0, "--from-patient cannot be used for OMOP files");
     Population population = new Population(seed, ShapeOptions.siteNames(to.sites), patients);
     List<String> sites = chosenSites(population);
-    var recipe = new OmopRecipe(seed, population.sites(), patients, concepts);
+    OmopRecipe recipe = recipeOf(population);
     long rows;
     try (var progress = ProgressDisplay.of(err(), "Writing rows", ProgressDisplay.UNKNOWN)) {
       rows = new OmopFolder(to.folder).write(recipe, library, sites, progress::add);

@@ -8,10 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.Notation;
@@ -25,13 +24,15 @@ import org.halvern.model.Event;
 final class ImportedRows implements RowSink {
   static final Terms TERMS = new Terms(1, Terms.USUAL.mode(), "", false);
 
-  /** Of the source that {@code load} names by default. */
-  private static final StoredIds IDS = new StoredIds("omop");
+  /** The source that {@code load} names by default. */
+  static final String SOURCE = "omop";
+
+  private static final StoredIds IDS = new StoredIds(SOURCE);
 
   private final OmopRows maker;
   private final TableTexts texts = new TableTexts();
-  private final Set<Integer> concepts = new TreeSet<>();
-  private final Set<Integer> providers = new TreeSet<>();
+  private final Set<Integer> concepts = new HashSet<>();
+  private final Set<Integer> providers = new HashSet<>();
 
   ImportedRows(OmopRows maker) {
     this.maker = maker;
@@ -41,8 +42,8 @@ final class ImportedRows implements RowSink {
   public void add(OmopTable table, Object... cells) {
     texts.add(table, cells);
     for (int i = 0; i < cells.length; i++) {
-      String column = table.columns().get(i);
       if (cells[i] instanceof Integer id && id != 0) {
+        String column = table.columns().get(i);
         if (column.endsWith("_concept_id")) {
           concepts.add(id);
         } else if (column.equals("provider_id")) {
@@ -52,35 +53,46 @@ final class ImportedRows implements RowSink {
     }
   }
 
+  long rows() {
+    return texts.rows();
+  }
+
   /** Once only. */
   List<Event> events() {
+    List<Event> events = new ArrayList<>();
+    try {
+      writeTo(events::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return events;
+  }
+
+  /** Once only. The sink is called on several threads, in turn. */
+  void writeTo(EventSink sink) throws IOException {
     if (texts.rows() == 0) {
-      return List.of();
+      return;
     }
     List.copyOf(providers).forEach(id -> maker.writeProvider(id, this));
     concepts.forEach(id -> texts.add(OmopTable.CONCEPT, maker.vocabulary().concept(id).cells()));
+    Path folder = Files.createTempDirectory("halvern-omop");
     try {
-      Path folder = Files.createTempDirectory("halvern-omop");
-      try {
-        return read(folder);
-      } finally {
-        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      read(folder, storing(sink));
+    } finally {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
   /** Keeps events as a site does: under their stored ids, and without the importer's notices. */
-  static EventSink storing(List<Event> events) {
+  static EventSink storing(EventSink sink) {
     return event -> {
       if (!event.deleted()) {
-        events.add(event.withId(IDS.of(event.id()).stored()));
+        sink.write(event.withId(IDS.of(event.id()).stored()));
       }
     };
   }
 
-  private List<Event> read(Path folder) throws IOException {
+  private void read(Path folder, EventSink sink) throws IOException {
     for (OmopTable table : OmopTable.values()) {
       byte[] rows = texts.bytes(table);
       if (rows.length > 0) {
@@ -88,12 +100,10 @@ final class ImportedRows implements RowSink {
             folder.resolve(table.label() + ".csv"), Bytes.concat(TableTexts.header(table), rows));
       }
     }
-    List<Event> events = Collections.synchronizedList(new ArrayList<>());
-    EventSink sink = storing(events);
+
     try (RowStore kept = RowStore.scratch()) {
       DataSet.inFolder(folder, null)
           .read(Notation.DEFAULT, new Intake(List.of(List.of(sink)), TERMS, kept, () -> {}));
     }
-    return events;
   }
 }

@@ -80,10 +80,7 @@ public record OmopFolder(Path root) {
     var rows = new OmopRows(recipe, Library.read(library));
     Files.createDirectories(root);
     Files.deleteIfExists(recipeFile());
-    try (Draft draft = Draft.in(root)) {
-      Files.write(draft.path(), Files.readAllBytes(library));
-      draft.saveAs(libraryFile());
-    }
+
     writeTables(vocabulary(), true, vocabularyPieces(rows.vocabulary()), progress);
     long count = 0;
     for (String name : sites) {
@@ -95,11 +92,40 @@ public record OmopFolder(Path root) {
                   0, recipe.patients(), PATIENTS_PER_PIECE, (out, p) -> rows.write(site, p, out)));
       count += writeTables(site(name), false, pieces, progress);
     }
+    describe(recipe, library);
+    return count;
+  }
+
+  /**
+   * Writes no tables, but only what they follow from. Refuses to change that, other than by adding
+   * patients.
+   */
+  public void growTo(OmopRecipe recipe, Path library) throws IOException {
+    Library definitions = Library.read(library);
+    if (Files.exists(recipeFile())) {
+      OmopRecipe old = recipe();
+      if (old.concepts() != recipe.concepts() || !library().equals(definitions)) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "this cluster was filled with --library %s --vocabulary-size %d; use those, or a new cluster"
+                .formatted(libraryFile(), old.concepts()));
+      } else if (old.patients() > recipe.patients()) {
+        return;
+      }
+    }
+    Files.createDirectories(root);
+    describe(recipe, library);
+  }
+
+  private void describe(OmopRecipe recipe, Path library) throws IOException {
+    try (Draft draft = Draft.in(root)) {
+      Files.write(draft.path(), Files.readAllBytes(library));
+      draft.saveAs(libraryFile());
+    }
     try (Draft draft = Draft.in(root)) {
       JSON.writeValue(draft.path().toFile(), new Stored(VERSION, recipe));
       draft.saveAs(recipeFile());
     }
-    return count;
   }
 
   private Path recipeFile() {

@@ -1,11 +1,14 @@
 package org.halvern.synthetic.omop;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.halvern.formats.EventSink;
 import org.halvern.model.Event;
 import org.halvern.synthetic.Population;
 import org.halvern.synthetic.SyntheticData;
@@ -15,6 +18,9 @@ import org.halvern.synthetic.WriteStream;
 public final class OmopPopulation implements SyntheticData {
   /** Their events take about 100 MB. */
   private static final int PATIENTS_PER_BATCH = 250;
+
+  /** The importer reads each batch's concepts anew, and keeps its rows in temporary files. */
+  private static final int ROWS_PER_IMPORT = 400_000;
 
   private final OmopRows rows;
   private final Population outlines;
@@ -68,9 +74,32 @@ public final class OmopPopulation implements SyntheticData {
     return patient -> byName.getOrDefault(name(patient), Map.of());
   }
 
-  /** The patients are always all of them, since the folder cannot grow. */
+  @Override
+  public long write(String site, int from, int to, EventSink sink) throws IOException {
+    int siteIndex = outlines.sites().indexOf(site);
+    var count = new LongAdder();
+    for (int patient = from; patient < to; ) {
+      var imported = new ImportedRows(rows);
+      while (patient < to && imported.rows() < ROWS_PER_IMPORT) {
+        rows.write(siteIndex, patient++, imported);
+      }
+      imported.writeTo(
+          event -> {
+            count.increment();
+            sink.write(event.with(event.details().withSource(ImportedRows.SOURCE)));
+          });
+    }
+    return count.sum();
+  }
+
+  @Override
+  public Population outlines() {
+    return outlines;
+  }
+
   @Override
   public WriteStream writes(int patients, int eventsPerWrite) {
-    return new OmopWrites(rows, eventsPerWrite);
+    var known = new Population(outlines.seed(), outlines.sites(), patients);
+    return new OmopWrites(new OmopRows(known, rows.vocabulary()), eventsPerWrite);
   }
 }

@@ -9,4 +9,7 @@ import java.util.List;
  */
 public record OmopRecipe(long seed, List<String> sites, int patients, int concepts) {
   public static final int ATHENA_CONCEPTS = 6_000_000;
+
+  /** About. A row with a source concept gives two. */
+  public static final double EVENTS_PER_ROW = 1.6;
 }

@@ -35,7 +35,6 @@ final class OmopWrites implements WriteStream {
   private static final int WRITES_PER_BLOCK = 512;
 
   private static final int BLOCKS_AHEAD = 3;
-  private static final double EVENTS_PER_ROW = 1.6;
 
   private record TableRow(OmopTable table, List<Object> cells) {}
 
@@ -65,7 +64,7 @@ final class OmopWrites implements WriteStream {
   OmopWrites(OmopRows maker, int eventsPerWrite) {
     this.maker = maker;
     subjects = new LiveWrites(maker.outlines(), eventsPerWrite);
-    rowsPerWrite = (int) Math.round(eventsPerWrite / EVENTS_PER_ROW);
+    rowsPerWrite = (int) Math.round(eventsPerWrite / OmopRecipe.EVENTS_PER_ROW);
     seed = Seeds.derive(maker.outlines().seed(), 6);
   }
 

@@ -59,7 +59,10 @@ class OmopTest {
       try (RowStore kept = RowStore.scratch()) {
         var intake =
             new Intake(
-                List.of(List.of(ImportedRows.storing(loaded))), ImportedRows.TERMS, kept, () -> {});
+                List.of(List.of(ImportedRows.storing(loaded::add))),
+                ImportedRows.TERMS,
+                kept,
+                () -> {});
         DataSet.inFolder(files.site(site), files.vocabulary()).read(Notation.DEFAULT, intake);
       }
       List<Event> expected =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.nimbusds.jose.util.Base64URL;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
@@ -240,11 +241,20 @@ class SignInTest extends WorkbenchFixture {
     }
     try {
       ask(token, "--json").succeeded();
+      Browser.eventually(
+          () ->
+              assertThat(refusalOf(underNewKey(token)))
+                  .contains("signs people in does not answer"));
       CLUSTER.run("restart", "--node", "gateway-1", "--allow-outage").succeeded();
       assertThat(refusalOf(token)).contains("signs people in does not answer");
     } finally {
       issuer.vouchTo(CLUSTER, "");
     }
+  }
+
+  private static String underNewKey(String token) {
+    return Base64URL.encode("{\"alg\":\"RS256\",\"typ\":\"JWT\",\"kid\":\"next\"}")
+        + token.substring(token.indexOf('.'));
   }
 
   @Test

@@ -2,13 +2,21 @@ package org.halvern.language;
 
 import java.util.stream.Stream;
 import org.halvern.model.Qualifiers;
+import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
 import org.halvern.model.Texts;
 import org.halvern.model.query.TimeScale;
 
-/**
- * What depends on the release that made a snapshot: see {@link org.halvern.model.Snapshot#rules}.
- */
+/** What depends on the release that made a snapshot: see {@link Snapshot#rules}. */
 record Rules(int version) {
+  Rules {
+    if (version > Snapshot.CURRENT_RULES) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "a newer release made this snapshot, and reads queries by other rules; upgrade this gateway or command");
+    }
+  }
+
   /** Those of release 0.1.0, which knew no units' spellings, local dates or qualifiers. */
   boolean areFirst() {
     return version == 0;

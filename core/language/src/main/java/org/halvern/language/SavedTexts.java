@@ -80,6 +80,16 @@ public final class SavedTexts {
     return next;
   }
 
+  /** Refuses to save a query that no other could use, since it would itself be one too many. */
+  public void requireRoomForTheirUser() {
+    if (texts.size() >= Limits.SAVED_DEFINITIONS) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "A query may use %s saved definitions. This one uses as many, so no query could use it."
+              .formatted(Limits.grouped(Limits.SAVED_DEFINITIONS)));
+    }
+  }
+
   private static Refusal past(Token at, int limit, String what) {
     return QueryTokens.error(
         at,

@@ -1,6 +1,7 @@
 package org.halvern.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.language.WordingTest.refusal;
 import static org.halvern.model.Times.FOREVER;
 
@@ -8,6 +9,7 @@ import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.halvern.model.Snapshot;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Guard;
@@ -32,6 +34,12 @@ class ParsedQueryTest {
       start, THEN WITHIN 90 DAYS -- a quarter
           spike, AND NOT "C" BEFORE IT;
       """;
+
+  @Test
+  void theRulesOfANewerReleaseAreRefused() {
+    assertThatThrownBy(() -> ParsedQuery.parse("\"A\"").underRules(Snapshot.CURRENT_RULES + 1))
+        .hasMessageContaining("newer release");
+  }
 
   @Test
   void buildsTheTypicalQuery() {

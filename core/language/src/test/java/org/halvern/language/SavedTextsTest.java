@@ -1,6 +1,7 @@
 package org.halvern.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Instant;
@@ -122,6 +123,18 @@ class SavedTextsTest implements DefinitionLibrary {
     save("long", "'A' --" + "x".repeat(Limits.CHARACTERS / 2));
     save("longer", "SAVED 'long@1' --" + "x".repeat(Limits.CHARACTERS / 2));
     assertThat(refusalOf("SAVED 'longer@1'")).hasMessageContaining("2,097,152 characters");
+  }
+
+  @Test
+  void aDefinitionThatNoQueryCouldUseIsNotSaved() {
+    save("d1", "'A'");
+    for (int i = 2; i <= 256; i++) {
+      save("d" + i, "SAVED 'd%d@1'".formatted(i - 1));
+    }
+    SavedTexts.usedBy("SAVED \"d255@1\"", this, _ -> {}).requireRoomForTheirUser();
+    assertThatThrownBy(
+            SavedTexts.usedBy("SAVED \"d256@1\"", this, _ -> {})::requireRoomForTheirUser)
+        .hasMessageContaining("no query could use it");
   }
 
   @Override

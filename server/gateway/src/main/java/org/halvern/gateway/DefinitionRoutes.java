@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.SavedDefinitions;
 import org.halvern.model.Refusal;
@@ -45,8 +46,9 @@ record DefinitionRoutes(
       String name =
           QueryBody.text(body, "name").orElseThrow(() -> QueryBody.bad("name", "is missing"));
       SavedDefinition.requireName(name);
-      String text = coordinator.read(question, account).text();
-      Json.send(request, 200, definitions.save(name, text, who, RequestKey.of(request)));
+      ParsedQuery query = coordinator.read(question, account);
+      query.saved().requireRoomForTheirUser();
+      Json.send(request, 200, definitions.save(name, query.text(), who, RequestKey.of(request)));
     }
   }
 

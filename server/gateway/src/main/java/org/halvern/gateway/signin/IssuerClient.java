@@ -9,6 +9,7 @@ import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.Resource;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.GeneralException;
@@ -23,6 +24,7 @@ import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URL;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +57,7 @@ final class IssuerClient {
   private final Semaphore exchanges = new Semaphore(MOST_EXCHANGES);
   private CompletableFuture<Endpoints> discovery = CompletableFuture.failedFuture(away());
   private Deadline nextDiscovery = Deadline.now();
+  private volatile boolean lastFetchFailed;
 
   IssuerClient(String issuer) {
     this.issuer = issuer;
@@ -64,7 +67,16 @@ final class IssuerClient {
     return endpoints().authorization;
   }
 
+  /** A key that is not known may be a new one, unless the issuer has just said otherwise. */
   List<JWK> keys(JWKSelector wanted) {
+    List<JWK> found = knownKeys(wanted);
+    if (found.isEmpty() && lastFetchFailed) {
+      throw away();
+    }
+    return found;
+  }
+
+  private List<JWK> knownKeys(JWKSelector wanted) {
     JWKSource<SecurityContext> keys = endpoints().keys;
     try {
       try {
@@ -139,18 +151,30 @@ final class IssuerClient {
           .allMatch(address -> address != null && SignInConfig.isProtected(address))) {
         throw new IOException("one of its endpoints is missing, or is not https");
       }
-      var retriever = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_KEY_BYTES);
       return new Endpoints(
           authorization,
           token,
           Optional.ofNullable(found.getEndSessionEndpointURI()).filter(SignInConfig::isProtected),
-          JWKSourceBuilder.create(found.getJWKSetURI().toURL(), retriever)
+          JWKSourceBuilder.create(found.getJWKSetURI().toURL(), this::fetchKeys)
               .rateLimited(SPACING.toMillis())
               .outageTolerant(KEYS_SERVE.toMillis())
               .build());
     } catch (IOException | GeneralException e) {
       LOG.warn("Cannot use the issuer {}: {}", issuer, e.toString());
       throw away();
+    }
+  }
+
+  private Resource fetchKeys(URL address) throws IOException {
+    try {
+      Resource keys =
+          new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_KEY_BYTES)
+              .retrieveResource(address);
+      lastFetchFailed = false;
+      return keys;
+    } catch (IOException e) {
+      lastFetchFailed = true;
+      throw e;
     }
   }
 

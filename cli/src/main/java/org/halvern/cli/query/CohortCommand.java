@@ -65,6 +65,7 @@ public final class CohortCommand extends HalvernCommand {
     Path record = recordFile();
     try (Draft download = Draft.in(folder());
         HalvernClient client = cluster.client()) {
+      client.findReadyGateway();
       Optional<Answer.Incomplete> incomplete =
           client.exportCohort(
               cohortId == null ? request : request.with("cohortId", cohortId),

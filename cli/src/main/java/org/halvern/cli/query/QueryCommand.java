@@ -51,6 +51,7 @@ public final class QueryCommand extends HalvernCommand {
     QueryText.Asked asked = queryText.read();
     Answer answer;
     try (HalvernClient client = cluster.client()) {
+      client.findReadyGateway();
       answer =
           client.query(
               request(asked),

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Connections implements AutoCloseable {
   /** It includes the TLS handshake, which a busy node should finish and not begin again. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+
+  /** For a cluster without TLS. Setting TLS up takes a fifth of a short command's time. */
+  static final SSLContext NO_TLS = new SSLContext(null, null, "none") {};
 
   private final Supplier<@Nullable SSLContext> tls;
   private final Executor executor;
@@ -48,6 +52,9 @@ final class Connections implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT)
             .executor(executor);
+    if (NO_TLS.equals(context)) {
+      builder.sslParameters(new SSLParameters()); // Or the client would ask the context for them.
+    }
     clients.add((context == null ? builder : builder.sslContext(context)).build());
     trusted = context;
   }

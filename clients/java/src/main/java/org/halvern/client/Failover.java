@@ -167,6 +167,16 @@ final class Failover {
     }
   }
 
+  /** Gives the turn to whichever of the next two nodes passes its check first. */
+  void turnToReadyNode() {
+    if (nodes.size() > 1) {
+      int next = firstChoice();
+      readiness
+          .firstToPass(List.of(nodes.get(next), nodes.get((next + 1) % nodes.size())))
+          .ifPresent(node -> turn.set(nodes.indexOf(node)));
+    }
+  }
+
   private int firstChoice() {
     int led = leader.get();
     int start = led >= 0 ? led : Math.floorMod(turn.getAndIncrement(), nodes.size());

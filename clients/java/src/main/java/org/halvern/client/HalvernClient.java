@@ -109,8 +109,16 @@ public final class HalvernClient implements AutoCloseable {
   public static HalvernClient forCluster(
       ClusterDirectory directory, ClusterConfig config, String token, Duration retryTime) {
     Supplier<@Nullable SSLContext> tls =
-        config.tls() ? new ClusterTrust(directory)::context : () -> null;
+        config.tls() ? new ClusterTrust(directory)::context : () -> Connections.NO_TLS;
     return new HalvernClient(Endpoints.of(config), new HttpCalls(token, tls, retryTime));
+  }
+
+  /**
+   * Has the next query begin at a gateway that is ready. It is for a program that asks only once,
+   * and so cannot remember which have failed. It takes a round trip, and at most half a second.
+   */
+  public void findReadyGateway() {
+    gateways.turnToReadyNode();
   }
 
   /** Runs a query. It is retried for as long as its own timeout. */

@@ -8,13 +8,14 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.node.Deadline;
 
 /**
  * Tells a node that is busy with a request from one that is cut off, by {@code /ready}. Waiting
- * requests share their checks. Thread-safe, and never blocks.
+ * requests share their checks. Thread-safe.
  */
 final class Readiness {
   /** How long a request waits before each check of its node. */
@@ -56,17 +57,27 @@ final class Readiness {
     }
 
     private void checkOthersUnless(boolean passed) {
-      for (URI other : passed ? List.<URI>of() : untried) {
-        var _ =
-            passes(other)
-                .thenAccept(
-                    isReady -> {
-                      if (isReady) {
-                        anotherIsReady.complete(true);
-                      }
-                    });
+      if (!passed) {
+        var _ = anyPassing(untried).thenRun(() -> anotherIsReady.complete(true));
       }
     }
+  }
+
+  /** Waits for at most a pause between checks. */
+  Optional<URI> firstToPass(List<URI> nodes) {
+    return anyPassing(nodes)
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), PAUSE.toNanos(), NANOSECONDS)
+        .join();
+  }
+
+  /** It never completes if none passes. */
+  private CompletableFuture<URI> anyPassing(List<URI> nodes) {
+    var first = new CompletableFuture<URI>();
+    for (URI node : nodes) {
+      var _ = passes(node).thenApply(isReady -> isReady && first.complete(node));
+    }
+    return first;
   }
 
   private CompletableFuture<Boolean> passes(URI node) {

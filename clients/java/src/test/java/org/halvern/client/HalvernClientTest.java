@@ -126,6 +126,24 @@ class HalvernClientTest {
   }
 
   @Test
+  void aNewClientCanBeginAtTheGatewayThatIsReady() throws IOException {
+    HttpHandler silent = _ -> Uninterruptibles.awaitUninterruptibly(testEnded);
+    URI sound = node(answering(200, "{\"count\":1}"));
+    URI cutOff = node(answering(503, "{\"code\":\"no_ledger\"}"), silent, silent);
+    // A busy machine can make any one check late. By chance alone, no such run would ever come.
+    int inARow = 0;
+    for (int tries = 0; inARow < 20; tries++) {
+      assertThat(tries).isLessThan(500);
+      bodies.clear();
+      try (var client = client(cutOff, sound)) {
+        client.findReadyGateway();
+        client.query(QueryRequest.of("x"));
+      }
+      inARow = bodies.size() == 1 ? inARow + 1 : 0;
+    }
+  }
+
+  @Test
   void aClientErrorIsFinalAndKeepsItsPlace() throws IOException {
     URI node = node(answering(400, "{\"error\":\"no unit\",\"line\":2,\"column\":7}"));
     try (var client = client(node, node)) {

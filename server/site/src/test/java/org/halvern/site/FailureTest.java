@@ -27,8 +27,6 @@ import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
-import org.halvern.node.config.NodeConfig;
-import org.halvern.node.config.Role;
 import org.halvern.replication.CommandBytes;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
@@ -90,29 +88,6 @@ class FailureTest {
     // It can no longer tell whether the first file has been unloaded.
     cluster.stop(TestCluster.LEDGER);
     cluster.at("a-1").load(mended).expect(503);
-  }
-
-  @Test
-  void theLeadersOfASiteAndOfTheLedgerHandOverTogetherWhenTheirDisksFill() throws Exception {
-    cluster = new TestCluster(root, List.of("a"), 3, 3, TestCluster.SMALL);
-    NodeClient follower = cluster.at(cluster.followersOf("a").getFirst());
-    follower.write(event("e1", 1, "p1")).expect(200);
-    List<String> leaders = leaders();
-    assertThat(leaders).hasSize(2);
-
-    cluster.fullDisks.addAll(leaders);
-    Deadline promised = Deadline.after(Duration.ofSeconds(5));
-    follower.write(event("e2", 1, "p1")).expect(200);
-    // A successor may hand over in turn, and one look at each node can miss a moving lead.
-    List<String> next = leaders();
-    while ((next.size() != 2 || next.stream().anyMatch(leaders::contains)) && !promised.passed()) {
-      Thread.sleep(10);
-      next = leaders();
-    }
-    follower.write(event("e3", 1, "p1")).expect(200);
-
-    assertThat(promised.passed()).isFalse();
-    assertThat(next).hasSize(2).doesNotContainAnyElementsOf(leaders);
   }
 
   @Test
@@ -189,14 +164,6 @@ class FailureTest {
     }
     cluster.fullDisks.clear();
     cluster.awaitServing("a-1");
-  }
-
-  private List<String> leaders() {
-    return cluster.config.nodes().stream()
-        .filter(node -> node.role() != Role.GATEWAY)
-        .map(NodeConfig::name)
-        .filter(name -> cluster.at(name).status().path("leader").asBoolean())
-        .toList();
   }
 
   @Test

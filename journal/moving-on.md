@@ -33,6 +33,31 @@ The first rule waited a whole second before its check, and Java looked at the re
 
 That took the slowest calls from 2.4 to 1.8 s in Java, from 2.7 to 2.1 in Python, from 3.0 to 1.9 in R, and from 3.8 to 2.9 for a write. **The seed still failed,** on one call of the command that took 5.6 s. The machine had 3.5 runnable threads a core, and the gateway had been cut off for 12 s, so we suspect the JVM's start. The seed has yet to run on free cores.
 
+## The command's seconds
+
+On a machine with 2 to 3 runnable threads a core, `halvern query` took 1.3 s and 1.85 core-seconds with no fault, nearly all on one thread.
+
+| Seconds | Until |
+| --- | --- |
+| 0.13 | The launcher and the JVM have started |
+| 0.24 | picocli has read the options. Its classes are too old for the start-up cache. |
+| 0.17 | `cluster.yaml` is read |
+| 0.23 | TLS is set up, also for a cluster that has none |
+| 0.22 | Jackson is loaded |
+| 0.27 | The HTTP client is loaded, and has its answer |
+
+A thread that gets a third of a core needs about 4 s for that. A new process also remembers no failed gateway, so every second call began at the faulty one and paid the timers too: 0.5 s if that node knew of its fault, and 1.6 to 1.9 s if not. That fits the 5.2 and 5.6 s, which we did not reproduce.
+
+| Tried | Seconds | Core-seconds |
+| --- | --- | --- |
+| As it was | 1.4 | 2.6 |
+| With the cache of `halvern prepare`, which takes 0.6 s to load the classes of every role | 1.0 | 2.6 |
+| Without the optimizing compiler, as the checker had always run it | 1.3 | 1.85 |
+| That, with a cache for queries alone | 0.7 | 1.3 |
+
+A second cache would help only where someone has prepared it, so it was not built. The command now asks two gateways for `/ready`, and begins at the first that passes. So it pays the timers only for a fault that begins in the moment between. It sets up no TLS for a plain cluster.
+The seed's slowest call of the command then took 2.9 s, with no cache and 3.4 runnable threads a core. CI runs the three traps at a gateway.
+
 ## What remains
 
 - A leader that is cut off from the ledger alone goes on leading. Its followers report for themselves, but its chores wait.

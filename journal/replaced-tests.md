@@ -126,3 +126,7 @@ The rule was that a delta's stop which kept rows make needless may become the ri
 | `CodeSearchTest` | A blurred answer may now have a note, but none on units. |
 | `LargeReadTest`, on free text | Deleted with the limit that it tested. `CodeSearchTest` still has 1.2 million such series. |
 | The workbench's tests | As strict: they press one more button, and the test of a phone's chart is replaced by one of its new form. |
+
+## A site that had no leader just after a write
+
+`theLeadersOfASiteAndOfTheLedgerHandOverTogetherWhenTheirDisksFill` once found no leader of the site. We suspected a second hand-over. The log shows none: both groups had their new leaders, and then the test's JVM, which holds all nodes of three tests, collected garbage for 1.2 s. That is an election timeout, so both leaders stepped down, between the look at the ledger and that at the site. It is no fault of the product. The test is unchanged, and runs alone as `FullLeadersTest`.

@@ -2,12 +2,12 @@
 
 selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: since | until, of, time}
          | {op: compare, of, sign, value, unit} | {op: except, of, but} | {op: with, of, tag} | {op: end-of, of}
-         | {op: at, of, site}
-pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of}
+         | {op: at, of, site} | {op: converting, of, factor, plus}
+pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of} | {op: completion, of}
          | {op: sequence, steps: [{gap, of, guards: [guard]}], within}
          | {op: periods, of, exits: [exit], joined, clipped}
 guard    = {of, least, most, side, range} | {age, sign, by_year} | {during, negated, range}
-         | {of, least, most, side, range, where, counts_sites}
+         | {of, least, most, side, range, where, counts_sites, change: {way, sign, amount}}
 exit     = {offset, from_end} | {end_of} | {next}
 cohort   = pattern | {op: and, of, negated}
 query    = cohort | {op: by-day, of}
@@ -162,6 +162,10 @@ def text_of(tree: Json) -> str:
             return f'{_atom(tree["of"])} WITH "{tree["tag"]}"'
         case "at":
             return f'{_atom(tree["of"])} AT "{tree["site"]}"'
+        case "converting":
+            return f'{_atom(tree["of"])} CONVERTING "" TO "" TIMES {tree["factor"]} PLUS {tree["plus"]}'
+        case "completion":
+            return f"COMPLETION OF {_atom(tree['of'])}"
         case "end-of":
             return f"END OF {_atom(tree['of'])}"
         case "except":
@@ -213,6 +217,8 @@ def _step(step: Json) -> str:
         count = {"AT LEAST 1": "", "AT MOST 0": "NOT"}.get(count, count)
         window = "BEFORE" if guard["side"] == "between" else _window(guard["side"], *guard["range"])
         tally = "SITES OF" * guard.get("counts_sites", False)
+        if "change" in guard:
+            tally = "ITS VALUE {sign} {amount} {way}".format(**guard["change"])
         words += ["AND", count, tally, _atom(guard["of"]), window, "IT", guard.get("where", "")]
     return " ".join(filter(None, words))
 

@@ -24,6 +24,13 @@ class Meaning(unittest.TestCase):
         asked = [sequence(step(code("A"), None, *some)) for some in (guards[:1], guards[1:], guards)]
         self.assertEqual(list(map(tie.holds, asked)), [True, True, False])
 
+    def test_values_are_compared_as_decimals_and_within_a_site(self) -> None:
+        change = {"way": "BELOW", "sign": ">=", "amount": 0.3}
+        query = sequence(step(code("A"), None, {**later_b("AT THE SAME SITE"), "change": change}))
+        own = at("a", "A", 0)._replace(value=0.9)
+        holds = [Timeline([own, at(site, "B", 1)._replace(value=1.2)]).holds(query) for site in "ab"]
+        self.assertEqual(holds, [True, False])
+
     def test_sites_are_counted_once_each(self) -> None:
         query = sequence(step(code("A"), None, {**later_b(""), "least": 2, "counts_sites": True}))
         events = [at("a", "A", 0), at("b", "B", 1), at("b", "B", 2), at("a", "B", 2)]

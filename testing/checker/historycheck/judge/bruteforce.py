@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from fractions import Fraction
 from math import inf, nextafter
 
 from ..history import OPEN, Event, Json
@@ -154,6 +155,9 @@ class Timeline:
             if _in_range(sign * (other.time - own.time), guard["range"])
             and guard["where"] in ("", "AT THE SAME SITE" if other.site == own.site else "ELSEWHERE")
         ]
+        if "change" in guard:
+            # No other site can undo it, even under NOT.
+            return any(_changed(guard["change"], own.value, other.value) for other in others) == bool(guard["least"])
         return self._admits(guard, len({other.site if guard.get("counts_sites") else other.time for other in others}))
 
     def _aged(self, guard: Json, instant: int) -> bool:
@@ -171,6 +175,8 @@ class Timeline:
         return not within and not self.partial if guard["negated"] else within
 
     def _instants(self, selector: Json) -> set[int]:
+        if selector["op"] == "completion":
+            return {end for _, end in self._matches(selector["of"])}
         if id(selector) not in self._found:
             self._found[id(selector)] = selector, {each.time for each in self._select(selector)}
         return self._found[id(selector)][1]
@@ -189,6 +195,8 @@ class Timeline:
             case "except":
                 excluded = set(self._select(selector["but"]))
                 return [each for each in self._select(selector["of"]) if each not in excluded]
+            case "converting":
+                return [each._replace(value=_converted(selector, each.value)) for each in self._select(selector["of"])]
             case "end-of":
                 spans = self._select(selector["of"])
                 return [each._replace(time=each.end, end=None) for each in spans if each.end and each.end != OPEN]
@@ -203,6 +211,24 @@ def _united(spans: Iterable[Match], gap: int = 0) -> list[Match]:
         else:
             united.append((start, end))
     return united
+
+
+def _converted(conversion: Json, value: float | None) -> float | None:
+    """The clients' numbers have so few digits that the result is the shortest decimal of its float."""
+    factor, plus = _decimal(conversion["factor"]), _decimal(conversion["plus"])
+    return None if value is None else float(_decimal(value) * factor + plus)
+
+
+def _changed(change: Json, own: float | None, other: float | None) -> bool:
+    if own is None or other is None:
+        return False
+    v, w, k = map(_decimal, (own, other, change["amount"]))
+    sides = {"TIMES": (v, k * w), "ABOVE": (v - w, k), "BELOW": (w - v, k)}[change["way"]]
+    return bool(_SIGNS[change["sign"]](*sides))
+
+
+def _decimal(number: float) -> Fraction:
+    return Fraction(repr(number))
 
 
 def _passes(test: Json, event: Event) -> bool:

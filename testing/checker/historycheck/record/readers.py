@@ -9,6 +9,7 @@ from itertools import islice
 from random import Random
 from zipfile import ZipFile
 
+from ..changes import ChangeQueryMaker
 from ..cluster import Cluster
 from ..eventfile import events_in
 from ..exits import ExitQueryMaker, has_periods
@@ -27,6 +28,7 @@ _EXISTENCE_QUERIES = 10
 _SPAN_QUERIES = 30
 _EXIT_QUERIES = 30
 _SITE_QUERIES = 15
+_CHANGE_QUERIES = 12
 _CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
@@ -65,6 +67,9 @@ class Readers:
             random = Random(f"sites {history.header.seed}")
             places = SiteQueryMaker(self._names, random, history.header.began_empty, writers.sites[:1])
             self.queries += [self.note(places.cohort(), shortcut="sites") for _ in range(_SITE_QUERIES)]
+        if "values" not in history.header.lacks:
+            changes = ChangeQueryMaker(self._names, Random(f"values {history.header.seed}"), history.header.began_empty)
+            self.queries += [self.note(changes.cohort(), shortcut="values") for _ in range(_CHANGE_QUERIES)]
         exits = ExitQueryMaker(self._names, Random(f"exits {history.header.seed}"), history.header.began_empty)
         wanted = _EXIT_QUERIES * ("exits" not in history.header.lacks)
         self.with_exits = [self.note(exits.cohort(), shortcut="exits") for _ in range(wanted)]
@@ -95,7 +100,8 @@ class Readers:
         self._follow_up(query, answer)
 
     def query_as(self, role: str, token: str, random: Random) -> Answer:
-        query = random.choice(self.queries)
+        # These tokens lack the role that naming a site takes.
+        query = random.choice([each for each in self.queries if ' AT "' not in each.text])
         options = ["members"] * (role == "members") + ["attrition"] * (random.random() < 0.25)
         answer = self._post(
             self.gateway(random), query.text, 4000, None, options, query.number, [], role=role, token=token

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.halvern.client.Answer;
 import org.halvern.client.QueryRequest;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,6 +78,25 @@ class SiteQuestionsTest {
       String body = "{\"query\": \"\\\"A\\\"\", \"sites\": %s}".formatted(sites);
       assertThat(CLUSTER.ask("gateway-1", "POST", "/v1/queries", body).statusCode()).isEqualTo(400);
     }
+  }
+
+  @Test
+  void valuesAreConvertedAndPairedInARealStoreForAnyToken() throws IOException {
+    String rows =
+        IntStream.range(0, 60)
+            .mapToObj(
+                patient ->
+                    "v%d,CR,2024-01-01,%s,umol/L\nv%1$d,CR,2024-01-02,1.356,mg/dL\n"
+                        .formatted(patient, patient < 40 ? "80" : patient < 50 ? "<80" : "80.01"))
+            .collect(Collectors.joining("", "patient,code,time,value,unit\n", ""));
+    CLUSTER.run("load", "--site=a", CLUSTER.file("values.csv", rows)).succeeded();
+    String rise =
+        "DEFINE cr = \"CR\" CONVERTING \"umol/L\" TO \"mg/dL\" TIMES 0.0113;"
+            + " cr AND ITS VALUE >= 1.5 TIMES cr WITHIN 7 DAYS BEFORE IT AT THE SAME SITE";
+    assertThat(ask(rise).get("count").asInt()).isEqualTo(40);
+    assertThat(ask(rise).get("notes").toString()).contains("different sites", "bounds");
+    assertThat(ask(token("counts"), rise).get("count").asInt()).isBetween(28, 52);
+    CLUSTER.run("verify", rise).succeeded();
   }
 
   @Test

@@ -87,7 +87,11 @@ final class Sql {
       }
       case Pattern.Spanned(Pattern.Sequence sequence, long maxSeconds) when link == null ->
           spanned(sequence, maxSeconds);
-      case Pattern.Spanned _, Pattern.Picked _, Pattern.Births _, Pattern.Periods _ ->
+      case Pattern.Spanned _,
+          Pattern.Picked _,
+          Pattern.Completion _,
+          Pattern.Births _,
+          Pattern.Periods _ ->
           throw unsupported();
     };
   }

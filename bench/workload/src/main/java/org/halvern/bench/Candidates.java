@@ -36,7 +36,8 @@ final class Candidates {
       case Pattern.Sequence sequence -> sequence.parts().stream().flatMap(Candidates::selectors);
       case Pattern.Alternatives any -> any.branches().stream().flatMap(Candidates::selectors);
       case Pattern.Spanned spanned -> selectors(spanned.pattern());
-      case Pattern.Picked _, Pattern.Births _, Pattern.Periods _ -> Patterns.heads(pattern);
+      case Pattern.Picked _, Pattern.Births _, Pattern.Periods _, Pattern.Completion _ ->
+          Patterns.heads(pattern);
     };
   }
 

@@ -208,7 +208,7 @@ final class Analyzer {
       } else if (link.THEN() != null) {
         sequence.then(link, operand(link.operand()).asMatches(link.operand().getStart()));
       } else {
-        Guards.Built built = new Guards(this, filters).of(link.test());
+        Guards.Built built = new Guards(this, filters, sequence.operand()).of(link.test());
         if (link.called != null) {
           origins.call(built.guards().getFirst(), Literals.text(link.called));
         }
@@ -369,7 +369,7 @@ final class Analyzer {
       rows.begin(() -> "", meaning);
       rows.add(
           () -> source.excerpt(filter),
-          new Matches(Filters.into(pattern, change), false, null, whole));
+          new Matches(Patterns.filtered(pattern, change), false, null, whole));
       return rows.end();
     }
     Events events = roles.selector(meaning, atom, "take a comparison or a time filter");
@@ -387,7 +387,21 @@ final class Analyzer {
     return codes;
   }
 
+  /** That of a single step is the step. */
+  private Meaning completion(AtomContext atom) {
+    Meaning inner = atom(atom);
+    Matches of = inner.asMatches(atom.getStart());
+    // It has no step before it, and this refuses a bare BEFORE IT for that.
+    of.asCohort();
+    return of.hasThen()
+        ? new Matches(new Pattern.Completion(of.pattern()), false, null, of.size())
+        : inner;
+  }
+
   private Meaning atom(AtomContext atom) {
+    if (atom.COMPLETION_OF() != null) {
+      return completion(atom.atom());
+    }
     if (atom.TODAY() != null) {
       Selector today = new Selector.Today(asOf.today(shared.date(), atom.getStart()));
       return new Matches(new Pattern.Each(today), false, null, Size.STEP);
@@ -434,7 +448,7 @@ final class Analyzer {
     return under;
   }
 
-  private Events selector(OperandContext operand, String role) {
+  Events selector(OperandContext operand, String role) {
     return roles.selector(operand(operand), operand, role);
   }
 

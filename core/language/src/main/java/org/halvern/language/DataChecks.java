@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -43,13 +44,14 @@ public final class DataChecks {
   private final Map<String, Integer> probesByCode = new LinkedHashMap<>();
   private final List<Map.Entry<String, Integer>> probesByTag = new ArrayList<>();
   private final List<Compared> comparisons = new ArrayList<>();
+  private final List<PairChecks> pairs = new ArrayList<>();
   private final List<Integer> probesOfAnyUnit = new ArrayList<>();
 
   /** By probe: the comparison, in words, that some bounds may not decide. */
   private final Map<Integer, String> boundSearches = new LinkedHashMap<>();
 
   private final Map<Trait, Integer> probesByTrait = new HashMap<>();
-  private final BiFunction<Selector.Valued, String, Refusal> refuse;
+  private final BiFunction<Selector, String, Refusal> refuse;
   private final Map<Integer, String> notesByProbe = new LinkedHashMap<>();
   private final boolean readsAbsence;
   private final boolean hasToday;
@@ -72,7 +74,7 @@ public final class DataChecks {
       Map<String, Selector> writtenCodes,
       ListMultimap<String, Selector> writtenTags,
       List<Selector> askedOfTables,
-      BiFunction<Selector.Valued, String, Refusal> refuse) {
+      BiFunction<Selector, String, Refusal> refuse) {
     this.refuse = refuse;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
     writtenTags.forEach((text, holders) -> probesByTag.add(Map.entry(text, probe(holders))));
@@ -148,6 +150,9 @@ public final class DataChecks {
       if (boundSearches.size() < MOST_COMPARISONS_SEARCHED) {
         searchBounds(part);
       }
+      if (part instanceof Selector.Compared compared) {
+        addPair(compared);
+      }
       if (!(part instanceof Selector.Valued valued)) {
         continue;
       }
@@ -162,16 +167,32 @@ public final class DataChecks {
     }
   }
 
+  private void addPair(Selector.Compared compared) {
+    if (pairs.stream().noneMatch(pair -> pair.compared().equals(compared))) {
+      pairs.add(
+          new PairChecks(
+              compared,
+              unitProbes.size(),
+              probe(new Selector.Having(compared.of(), Trait.BOUNDED))));
+      unitProbes.add(compared.of());
+    }
+  }
+
+  private static boolean converts(Selector selector) {
+    return Selectors.has(selector, Selector.Converted.class::isInstance);
+  }
+
   private void searchBounds(Selector part) {
     Selector.Unit any = new Selector.Unit.Any();
     Selector all = new Selector.Prefix("");
     if (part instanceof Selector.Valued valued) {
+      Selector values = converts(valued) ? UnitRules.compared(valued) : all;
       boundSearches.put(
           probe(
               undecidedBounds(
                   UnitRules.compared(valued),
                   valued.comparison(),
-                  side -> new Selector.Valued(all, side, valued.threshold(), any))),
+                  side -> new Selector.Valued(values, side, valued.threshold(), any))),
           SelectorWords.compared(valued.comparison(), valued.threshold()));
     } else if (part instanceof Selector.Measured(Selector of, Measure.Value value)
         && !value.asWritten()) {
@@ -251,6 +272,12 @@ public final class DataChecks {
 
   /** Refuses, at its place, a comparison that breaks the {@link UnitRules}. */
   public void checkUnits(Census census, boolean ofAllSites) {
+    for (PairChecks pair : pairs) {
+      Optional<String> objection = pair.objection(census, ofAllSites);
+      if (objection.isPresent()) {
+        throw refuse.apply(pair.compared(), objection.get());
+      }
+    }
     for (Compared compared : comparisons) {
       UnitRules.objection(
               compared.comparison(),
@@ -271,6 +298,7 @@ public final class DataChecks {
         .filter(CharacterErrors::hasCurlyQuote)
         .findFirst()
         .ifPresent(text -> notes.add(CharacterErrors.readAsOneText(text)));
+    pairs.forEach(pair -> pair.addNotes(census, notes));
     if (has(census, Trait.MOVED_DATE)) {
       notes.add(
           "Some of these events have a date alone, and were moved by hours to keep a known order. That can matter at a window's edge: start the query with BY DAY; to compare dates.");
@@ -334,10 +362,11 @@ public final class DataChecks {
         stored.keySet().stream().filter(unit -> !comparison.unit().admits(unit)).toList();
     if (!passed.isEmpty()) {
       notes.add(
-          "%s also has values in %s, which a comparison in another unit passed over. No value is converted."
+          "%s also has values in %s, which a comparison in another unit passed over.%s"
               .formatted(
                   Selectors.quote(stored.getOrDefault(passed.getFirst(), "")),
-                  UnitRules.list(passed)));
+                  UnitRules.list(passed),
+                  converts(comparison) ? "" : " No value is converted."));
     }
   }
 

@@ -3,17 +3,13 @@ package org.halvern.language;
 import static org.halvern.model.Times.FOREVER;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
-import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.Token;
 import org.halvern.language.grammar.QueryParser.FilterContext;
 import org.halvern.language.grammar.QueryParser.TimeLimitContext;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
-import org.halvern.model.query.Guard;
 import org.halvern.model.query.Measure;
-import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.TimeScale;
@@ -34,6 +30,12 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
       Range times = times(filter.timeLimit());
       boolean byDate = byDay || Literals.isDateAlone(filter.timeLimit().time);
       return new Selector.Dated(of, times.min(), Math.min(FOREVER, times.max() + 1), byDate);
+    }
+    if (filter.conversion() != null) {
+      return new ValueForms(this).converted(of, filter.conversion());
+    }
+    if (filter.times != null) {
+      ValueForms.checkNotConverted(of, filter.getStart());
     }
     if (filter.site != null) {
       Selector at = new Selector.At(of, Literals.text(filter.site));
@@ -64,24 +66,6 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
     Selector valued = new Selector.Valued(of, comparison, number, unit(filter));
     origins.place(valued, filter.getStart());
     return valued;
-  }
-
-  /** The same filter on the events of a step, which must have no periods. */
-  static Pattern into(Pattern step, UnaryOperator<Selector> filter) {
-    return switch (step) {
-      case Pattern.Each(Selector selector) -> new Pattern.Each(filter.apply(selector));
-      case Pattern.Births(Selector selector) -> new Pattern.Births(filter.apply(selector));
-      case Pattern.Edge(boolean first, Selector of, Selector kept) ->
-          new Pattern.Edge(first, of, filter.apply(kept));
-      case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
-          new Pattern.Picked(first, of, into(kept, filter));
-      case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
-          new Pattern.Guarded(into(operand, filter), guards);
-      case Pattern.Alternatives(List<Pattern> branches) ->
-          new Pattern.Alternatives(branches.stream().map(each -> into(each, filter)).toList());
-      case Pattern.Spanned spanned -> into(spanned.pattern(), filter);
-      case Pattern.Sequence _, Pattern.Periods _ -> throw new IllegalArgumentException("no events");
-    };
   }
 
   /** The times that pass. */

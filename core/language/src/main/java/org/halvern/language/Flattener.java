@@ -65,7 +65,7 @@ final class Flattener {
   }
 
   /** The comparison as written that {@code flat} came from. */
-  Selector written(Selector.Valued flat) {
+  Selector written(Selector flat) {
     return writtenFilters.getOrDefault(flat, flat);
   }
 

@@ -16,6 +16,7 @@ import org.halvern.model.query.Guard.Tally;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.ValueChange;
 
 /**
  * How a guard is shown to users.
@@ -50,6 +51,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
       case Guard.During during -> during(during, times);
       case Guard.Timed timed -> timed(timed, times);
       case Guard.Age age -> age(age);
+      case Guard.Changed changed -> changed(changed, times);
       case Guard.Some(Count count, List<Guard> guards) -> {
         List<GuardWords> members = guards.stream().map(each -> of(each, times)).toList();
         yield count.equals(Count.NONE) && members.size() == 1
@@ -91,6 +93,49 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
                 false,
                 guard.edge() == Anchor.END ? "ends" : "starts",
                 guard.relative() ? times.brief(range, "after") : TimeWords.times(range)));
+  }
+
+  private static GuardWords changed(Guard.Changed guard, TimeWords times) {
+    ValueChange change = guard.change();
+    String way = change.kind().name().toLowerCase(Locale.ROOT);
+    boolean isTimed = !guard.offsets().equals(Range.ALWAYS);
+    return new GuardWords(
+        (reading, depth, lead) -> {
+          reading.note(Note.CHANGE);
+          if (guard.sameVisit()) {
+            reading.note(Note.VISIT);
+          }
+          reading.add(
+              depth,
+              "%sits value%s is %s %s that of some event %s that lies %s and %s"
+                  .formatted(
+                      lead,
+                      SelectorWords.unit(change.unit()),
+                      howMuch(change),
+                      way,
+                      reading.of(guard.term()),
+                      isTimed ? times.range(guard.offsets(), "it") : "at any time",
+                      guard.sameVisit() ? "in the same visit" : "at its own site"));
+        },
+        outliner ->
+            new Condition(
+                side(guard.offsets()),
+                false,
+                "value%s %s %s"
+                    .formatted(
+                        Outliner.compared(change.comparison(), change.amount()),
+                        way,
+                        outliner.label(new Pattern.Each(guard.term()))),
+                (isTimed ? times.brief(guard.offsets(), "after") + ", " : "")
+                    + (guard.sameVisit() ? "same visit" : "same site")));
+  }
+
+  private static String howMuch(ValueChange change) {
+    return switch (change.comparison()) {
+      case LESS -> "less than " + SelectorWords.number(change.amount());
+      case GREATER -> "more than " + SelectorWords.number(change.amount());
+      default -> SelectorWords.compared(change.comparison(), change.amount());
+    };
   }
 
   private static GuardWords age(Guard.Age age) {

@@ -21,8 +21,12 @@ import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each guard its meaning. It takes the simplest kind that will do, which is the fastest. */
-record Guards(Analyzer analyzer, Filters filters) {
+/**
+ * Gives each guard its meaning. It takes the simplest kind that will do, which is the fastest.
+ *
+ * @param step that the guards follow
+ */
+record Guards(Analyzer analyzer, Filters filters, Pattern step) {
   /**
    * Guards that must all hold.
    *
@@ -45,6 +49,8 @@ record Guards(Analyzer analyzer, Filters filters) {
       return age(test.age());
     } else if (test.anchor() != null) {
       return timed(test);
+    } else if (test.change() != null) {
+      return negatedIfAsked(changed(test), test);
     } else if (test.group() != null) {
       return negatedIfAsked(group(test), test);
     }
@@ -127,6 +133,15 @@ record Guards(Analyzer analyzer, Filters filters) {
             ? Literals.count(test.count())
             : new Guard.Count(true, group.ALL() != null ? guards.size() : 1);
     return new Built(new Guard.Some(count, List.copyOf(guards)), size);
+  }
+
+  private Built changed(TestContext test) {
+    if (test.count() != null && test.count().AT() != null) {
+      throw QueryTokens.error(
+          test.getStart(), "ITS VALUE takes no count. Write it alone, or after NOT.");
+    }
+    Meaning.Events term = analyzer.selector(test.change().operand(), "be compared with ITS VALUE");
+    return new ValueForms(filters).changed(test.change(), step, term);
   }
 
   private Built during(TestContext test) {
@@ -253,7 +268,7 @@ record Guards(Analyzer analyzer, Filters filters) {
     return Guard.Tally.EVENTS;
   }
 
-  private static Anchor anchorOf(WindowContext window) {
+  static Anchor anchorOf(WindowContext window) {
     if (window.anchor() == null) {
       throw needsBothSteps(window.getStart());
     }

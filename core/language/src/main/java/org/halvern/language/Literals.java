@@ -60,7 +60,10 @@ final class Literals {
   }
 
   static double threshold(ComparisonContext comparison) {
-    Token number = comparison.NUMBER().getSymbol();
+    return number(comparison.NUMBER().getSymbol());
+  }
+
+  static double number(Token number) {
     double value = Double.parseDouble(number.getText());
     if (Double.isInfinite(value)) {
       throw QueryTokens.error(

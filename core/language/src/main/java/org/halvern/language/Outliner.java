@@ -8,6 +8,7 @@ import org.halvern.language.Outline.Pick;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Comparison;
+import org.halvern.model.query.Conversion;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Measure;
@@ -54,6 +55,7 @@ record Outliner(Origins origins, TimeWords times) {
                       + " "
                       + TimeWords.times(clip.intersection(dates)))
                   .strip());
+      case Pattern.Completion(Pattern of) -> new Outline.Spanned(of(of), "its last step");
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
           new Outline.Spanned(of(inner), "all within " + TimeWords.duration(maxSeconds));
     };
@@ -150,6 +152,8 @@ record Outliner(Origins origins, TimeWords times) {
           filters(tagged.of(), base)
               + " with "
               + QueryTokens.shorten(tagged.key() + "=" + String.join(", ", tagged.values()));
+      case Selector.Converted(Selector of, Conversion conversion) ->
+          filters(of, base) + " in " + QueryTokens.shorten(conversion.to());
       case Selector.At(Selector of, String site) ->
           filters(of, base) + " at " + QueryTokens.shorten(site);
       case Selector.Measured(Selector of, Measure.HasTag tag) ->

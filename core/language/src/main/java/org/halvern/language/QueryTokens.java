@@ -54,6 +54,12 @@ final class QueryTokens {
       words.add(token);
     } while (token.getType() != Token.EOF);
     tokens = Phrases.in(words);
+    for (int at = 1; at < tokens.size(); at++) {
+      if (tokens.get(at).getType() == QueryParser.COMPLETION_OF
+          && tokens.get(at - 1).getType() == QueryParser.COMPLETION_OF) {
+        throw error(tokens.get(at), "COMPLETION OF stands twice. Write it once.");
+      }
+    }
   }
 
   QueryParser.QueryContext parse() {

@@ -45,6 +45,8 @@ final class Reading {
         "Events are stored rows: a row with two codes is one, and a copy at a second site is another."),
     SITE(
         "An event's site is the one that stores it, so a copy at another site is elsewhere. Events at one %s are judged singly, and one must pass all guards."),
+    CHANGE(
+        "Values are compared exactly, as decimals, and only within one site. A bound such as <5, or a missing value, makes no pair. Events at one %s are judged singly."),
     VISIT("A visit belongs to one site, and an event with no visit shares none.");
 
     private final String text;
@@ -150,6 +152,8 @@ final class Reading {
           pattern(kept, depth + 1, "provided that it is also ");
         }
       }
+      case Pattern.Completion(Pattern of) ->
+          pattern(of, depth, lead + "the last step of a match of ");
       case Pattern.Periods periods -> periods(periods, depth, lead);
       case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) -> {
         notes.add(Note.ANY_CHOICE);
@@ -256,6 +260,7 @@ final class Reading {
           Pattern.Guarded _,
           Pattern.Picked _,
           Pattern.Births _,
+          Pattern.Completion _,
           Pattern.Periods _ ->
           true;
       case Pattern.Sequence _ -> false;

@@ -84,6 +84,7 @@ record Roles(QueryTokens source) {
           case Pattern.Edge edge -> edge.first() ? "FIRST" : "LAST";
           case Pattern.Picked picked -> picked.first() ? "FIRST" : "LAST";
           case Pattern.Periods _ -> "periods";
+          case Pattern.Completion _ -> "COMPLETION OF";
           case Pattern.Guarded _ -> "a guard";
           default -> "a pattern";
         };

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
+import org.halvern.model.query.Conversion;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -113,6 +114,13 @@ final class SelectorWords {
       case Selector.Valued valued ->
           value(valued.comparison(), valued.threshold()) + unit(valued.unit());
       case Selector.Dated dated -> date(dated);
+      case Selector.Converted(Selector _, Conversion conversion) ->
+          "with any value in %s taken as %s times itself%s in %s"
+              .formatted(
+                  quoted(conversion.from()),
+                  number(conversion.factor()),
+                  conversion.plus() == 0 ? "" : " plus " + number(conversion.plus()),
+                  quoted(conversion.to()));
       case Selector.At at -> "stored at the site " + quoted(at.site());
       case Selector.Tagged tagged ->
           "tagged " + quoted(tagged.key() + "=" + String.join(", ", tagged.values()));
@@ -131,6 +139,8 @@ final class SelectorWords {
                   ? unit(value.unit())
                   : " times its own tag " + quoted(value.times()));
       case Selector.Having _,
+          Selector.Compared _,
+          Selector.Paired _,
           Selector.Measured _,
           Selector.EndOf _,
           Selector.Written _,
@@ -144,9 +154,10 @@ final class SelectorWords {
     return "with a value " + compared(comparison, threshold);
   }
 
-  private static String unit(Selector.Unit unit) {
+  static String unit(Selector.Unit unit) {
     return switch (unit) {
       case Selector.Unit.Unstated _ -> "";
+      case Selector.Unit.OtherThan _ -> throw new IllegalArgumentException("no query writes this");
       case Selector.Unit.Any _ -> " in any unit";
       case Selector.Unit.Stated(String text) -> unit(text);
       case Selector.Unit.Exactly(String text) -> unit(text) + ", spelled just so";

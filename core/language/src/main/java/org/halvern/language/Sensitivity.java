@@ -121,6 +121,7 @@ final class Sensitivity {
       }
       case Pattern.Alternatives(List<Pattern> branches) -> branches.forEach(this::visit);
       case Pattern.Spanned spanned -> visit(spanned.pattern());
+      case Pattern.Completion(Pattern of) -> visit(of);
     }
   }
 
@@ -160,6 +161,10 @@ final class Sensitivity {
         }
         toEnds |= counted.windows().stream().anyMatch(window -> window.edge() == Anchor.END);
         counted.clips().forEach(clip -> visitSpans(clip.spans()));
+      }
+      case Guard.Changed changed -> {
+        toTimes = true;
+        reads(changed.term(), false);
       }
       case Guard.During during -> visitSpans(during.spans());
       case Guard.Some(Guard.Count count, List<Guard> guards) -> {

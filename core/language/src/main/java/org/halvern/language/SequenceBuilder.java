@@ -58,6 +58,11 @@ final class SequenceBuilder {
     }
   }
 
+  /** What the next guard would follow. */
+  Pattern operand() {
+    return operand.pattern();
+  }
+
   void allWithin(long seconds) {
     maxSeconds = seconds;
   }

@@ -58,6 +58,9 @@ final class SyntaxErrors extends BaseErrorListener {
   private static final String WINDOWS =
       "WITHIN 30 DAYS BEFORE IT, EVER AFTER IT, ON OR BEFORE IT or FROM 7 DAYS BEFORE TO 3 DAYS AFTER IT";
 
+  private static final String CHANGES =
+      "Write ITS VALUE >= 1.5 TIMES x, or ITS VALUE >= 0.3 \"mg/dL\" ABOVE x or BELOW x, and then a window and AT THE SAME SITE.";
+
   private static final String EXITS =
       "Write LASTING UNTIL and one exit, or THE EARLIEST OF (exit, exit). An exit is IT, ITS END, 30 DAYS AFTER one of those, THE END OF s or THE NEXT x.";
 
@@ -171,6 +174,10 @@ final class SyntaxErrors extends BaseErrorListener {
             when is(QUOTED) && phrase.getParent().getStart().getType() == QueryParser.WHERE ->
             "WHERE compares with a number. For a text, write WITH \"key=value\".";
         case QueryParser.AsOfContext _ -> "Write AS OF \"2024-06-30\"; or AS OF TODAY;";
+        case QueryParser.ConversionContext _ ->
+            "Write CONVERTING \"umol/L\" TO \"mg/dL\" TIMES 0.0113, and perhaps PLUS a number.";
+        case QueryParser.ChangeContext _ -> CHANGES;
+        case QueryParser.ComparisonContext _ when follows(QueryParser.ITS_VALUE) -> CHANGES;
         case QueryParser.JoinedContext _ -> "Write JOINED WITHIN 30 DAYS.";
         case QueryParser.ClippedContext _ ->
             "Write CLIPPED FROM \"2020-01-01\" TO \"2020-12-31\", or one of the two ends.";

@@ -29,7 +29,8 @@ class ManualTest {
     return EXAMPLE
         .matcher(
             Files.readString(Path.of("../../docs/language.md"))
-                + Files.readString(Path.of("../../docs/studies.md")))
+                + Files.readString(Path.of("../../docs/studies.md"))
+                + Files.readString(Path.of("../../docs/values.md")))
         .results()
         .map(found -> found.group(1) != null ? found.group(1) : found.group(2))
         .filter(example -> !example.matches("[a-z]+"));

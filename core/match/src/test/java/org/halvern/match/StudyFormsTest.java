@@ -48,7 +48,7 @@ class StudyFormsTest {
   /** Those below this have TODAY, AS OF or both. */
   private static final int DATED = -3_000_000;
 
-  /** Those below this ask about sites. */
+  /** Those below this ask about sites and values. */
   private static final int OF_SITES = -4_000_000;
 
   /** Another negative seed asks about clipped spans, or about all events. */
@@ -91,6 +91,9 @@ class StudyFormsTest {
     }
 
     private static String queryOfSites(StudyGenerator generator, int seed) {
+      if (seed % 4 < -1) {
+        generator.comparingValues();
+      }
       return seed % 5 == 0 ? generator.query() : generator.queryOfSites();
     }
 

@@ -2,14 +2,18 @@ package org.halvern.reference;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -22,6 +26,10 @@ import org.halvern.model.query.Selectors;
 
 /** Each selector of a query as a test of one event, with lists of codes held in hash sets. */
 final class EventTests {
+  private static final Selector EVERY_ITEM =
+      new Selector.AnyOf(
+          List.of(new Selector.Prefix(""), new Selector.EndOf(new Selector.Prefix(""))));
+
   /** A stored event, or where it ends. A selector is a test of these. */
   private record Item(Event stored, Event seen, boolean isEnd) {
     Item start() {
@@ -38,9 +46,11 @@ final class EventTests {
     private final Predicate<Item> accepts;
     private final boolean asWritten;
     private final boolean hasEnds;
+    private final Supplier<Function<Item, Stream<Amount>>> amounts;
 
     Test(Selector selector) {
       accepts = compile(selector);
+      amounts = Suppliers.memoize(() -> amountsOf(selector));
       asWritten = selector instanceof Selector.Written;
       hasEnds = Selectors.has(selector, Selector.EndOf.class::isInstance);
     }
@@ -55,6 +65,11 @@ final class EventTests {
               .flatMap(Event::atEnd)
               .filter(end -> accepts.test(new Item(stored, end, true)))
           : Optional.empty();
+    }
+
+    /** The values of a start or an end that it gave. Two branches may convert one differently. */
+    List<Amount> amounts(Event stored, Event seen, boolean isEnd) {
+      return amounts.get().apply(new Item(stored, seen, isEnd)).distinct().toList();
     }
 
     boolean reads(Event stored) {
@@ -83,6 +98,7 @@ final class EventTests {
   private final IdentityHashMap<Selector, Test> tests = new IdentityHashMap<>();
 
   private final List<Test> all;
+  final boolean comparesValues;
 
   EventTests(Cohort cohort) {
     tests.put(Guard.Age.BIRTH, new Test(Guard.Age.BIRTH));
@@ -91,6 +107,7 @@ final class EventTests {
       tests.computeIfAbsent(selector, Test::new);
     }
     all = List.copyOf(tests.values());
+    comparesValues = tests.keySet().stream().anyMatch(Selector.Compared.class::isInstance);
   }
 
   Test of(Selector selector) {
@@ -130,12 +147,51 @@ final class EventTests {
       case Selector.Written(Selector of) -> compile(of);
       case Selector.Today today -> compile(today.of());
       case Selector.At at -> filtered(at, event -> StepMatch.siteOf(event).equals(at.site()));
+      case Selector.Converted converted -> compile(converted.of());
+      case Selector.Compared compared -> compile(compared.of());
+      case Selector.Paired _ -> throw new IllegalArgumentException("only a plan has this");
+      case Selector.Valued valued when converts(valued) -> {
+        Function<Item, Stream<Amount>> passing = amountsOf(valued);
+        yield item -> passing.apply(item).findAny().isPresent();
+      }
       case Selector.Valued valued -> filtered(valued, event -> passes(event, valued));
       case Selector.Dated dated -> filtered(dated, event -> passes(event, dated));
       case Selector.Tagged tagged -> filtered(tagged, event -> passes(event, tagged));
       case Selector.Having having -> filtered(having, having.trait()::isOf);
       case Selector.Measured measured -> filtered(measured, measured.measure()::passes);
     };
+  }
+
+  private static boolean converts(Selector selector) {
+    return Selectors.has(selector, Selector.Converted.class::isInstance);
+  }
+
+  /** An item's value by each way in which the selector accepts it. */
+  private static Function<Item, Stream<Amount>> amountsOf(Selector selector) {
+    if (!converts(selector)) {
+      return where(selector, item -> Stream.of(Amount.of(item.stored)));
+    }
+    if (selector instanceof Selector.AnyOf(List<Selector> branches)) {
+      var ways = branches.stream().map(EventTests::amountsOf).toList();
+      return item -> ways.stream().flatMap(way -> way.apply(item));
+    }
+    var inner = amountsOf(Selectors.childrenOf(selector).getFirst());
+    return switch (selector) {
+      case Selector.Converted converted ->
+          item -> inner.apply(item).map(amount -> amount.converted(converted.conversion()));
+      case Selector.Valued valued ->
+          item -> inner.apply(item).filter(amount -> amount.passes(valued));
+      case Selector.EndOf _ -> item -> item.isEnd ? inner.apply(item.start()) : Stream.empty();
+      case Selector.Except except ->
+          where(new Selector.Except(EVERY_ITEM, except.rejected()), inner);
+      default -> where(((Selector.Filtered) selector).on(EVERY_ITEM), inner);
+    };
+  }
+
+  private static Function<Item, Stream<Amount>> where(
+      Selector selector, Function<Item, Stream<Amount>> amounts) {
+    Predicate<Item> accepts = compile(selector);
+    return item -> accepts.test(item) ? amounts.apply(item) : Stream.empty();
   }
 
   private static Predicate<Item> filtered(Selector.Filtered filter, Predicate<Event> test) {

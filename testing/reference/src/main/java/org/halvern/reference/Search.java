@@ -1,9 +1,8 @@
 package org.halvern.reference;
 
-import com.google.common.collect.Lists;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -26,12 +25,43 @@ final class Search {
 
   Search(Timeline timeline) {
     this.timeline = timeline;
-    this.steps = new Steps(timeline, this::entries);
+    this.steps = new Steps(timeline, this::entries, this::completions);
   }
 
   /** The first steps of the pattern's matches. */
   Stream<StepMatch> entries(Pattern pattern) {
-    return starts(pattern, List.of(), _ -> Endings.DONE).stream().flatMap(Starts::rows);
+    return starts(pattern, List.of(), _ -> Endings.DONE, this::everyRow).stream()
+        .flatMap(Starts::rows);
+  }
+
+  /** Their last steps. Each is tried as the only one that a match may end with. */
+  @SuppressWarnings("ReferenceEquality") // Two branches may end in equal steps.
+  private Stream<StepMatch> completions(Pattern pattern, Guard.Tally tally) {
+    return lastSteps(pattern)
+        .flatMap(
+            last ->
+                steps.rows(last, tally).stream()
+                    .filter(
+                        row -> {
+                          Function<Pattern, List<StepMatch>> alone =
+                              step -> step == last ? List.of(row) : List.of();
+                          return starts(pattern, List.of(), _ -> Endings.DONE, alone).stream()
+                              .anyMatch(first -> first.instants().size() > 0);
+                        }));
+  }
+
+  private static Stream<Pattern> lastSteps(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Sequence sequence -> lastSteps(sequence.parts().getLast());
+      case Pattern.Spanned spanned -> lastSteps(spanned.pattern());
+      case Pattern.Guarded guarded -> lastSteps(guarded.operand());
+      case Pattern.Alternatives any -> any.branches().stream().flatMap(Search::lastSteps);
+      default -> Stream.of(pattern);
+    };
+  }
+
+  private List<StepMatch> everyRow(Pattern step) {
+    return steps.rows(step, Guard.Tally.INSTANTS);
   }
 
   List<StepMatch> periods(Pattern.Periods periods) {
@@ -48,23 +78,35 @@ final class Search {
    *
    * @param guards those written outside the pattern, which then has no THEN
    * @param rest how the rest can be matched, given the instant at which the pattern ends
+   * @param lastRows the matches of each step that can come last in it
    */
-  private List<Starts> starts(Pattern pattern, List<Guard> guards, LongFunction<Endings> rest) {
+  private List<Starts> starts(
+      Pattern pattern,
+      List<Guard> guards,
+      LongFunction<Endings> rest,
+      Function<Pattern, List<StepMatch>> lastRows) {
     return switch (pattern) {
-      case Pattern.Each _, Pattern.Edge _, Pattern.Picked _, Pattern.Births _, Pattern.Periods _ ->
-          step(steps.rows(pattern, Guard.Tally.INSTANTS), guards, rest);
+      case Pattern.Each _,
+          Pattern.Edge _,
+          Pattern.Picked _,
+          Pattern.Births _,
+          Pattern.Periods _,
+          Pattern.Completion _ ->
+          step(lastRows.apply(pattern), guards, rest);
       case Pattern.Guarded(Pattern operand, List<Guard> more) ->
-          starts(operand, Stream.concat(guards.stream(), more.stream()).toList(), rest);
+          starts(operand, Stream.concat(guards.stream(), more.stream()).toList(), rest, lastRows);
       case Pattern.Alternatives(List<Pattern> branches) ->
-          branches.stream().flatMap(branch -> starts(branch, guards, rest).stream()).toList();
+          branches.stream()
+              .flatMap(branch -> starts(branch, guards, rest, lastRows).stream())
+              .toList();
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
-          starts(inner, guards, end -> rest.apply(end).withSpanEndingAt(end)).stream()
+          starts(inner, guards, end -> rest.apply(end).withSpanEndingAt(end), lastRows).stream()
               .map(step -> step.withSpanAtMost(maxSeconds))
               .toList();
       case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) -> {
-        List<Starts> next = starts(parts.getLast(), List.of(), rest);
+        List<Starts> next = starts(parts.getLast(), List.of(), rest, lastRows);
         for (int i = gaps.size() - 1; i >= 0 && !next.isEmpty(); i--) {
-          next = starts(parts.get(i), List.of(), then(gaps.get(i), next));
+          next = starts(parts.get(i), List.of(), then(gaps.get(i), next), this::everyRow);
         }
         yield next;
       }
@@ -72,7 +114,8 @@ final class Search {
   }
 
   private List<Starts> step(List<StepMatch> all, List<Guard> guards, LongFunction<Endings> rest) {
-    List<StepMatch> rows = all.stream().filter(row -> steps.allows(guards, row)).toList();
+    List<StepMatch> rows =
+        all.stream().filter(row -> steps.guarded(guards, row).isPresent()).toList();
     Starts.Builder step = new Starts.Builder(guards, rows);
     new Instants(rows.stream().mapToLong(StepMatch::start))
         .stream().forEach(time -> step.add(time, rest.apply(time)));
@@ -103,19 +146,13 @@ final class Search {
       case Guard.Between(Selector term, Guard.Count count) ->
           allowedBy(count, n -> nthAfter(term, previous, n));
       case Guard.Intervening(Pattern term, Guard.Count count, Guard.Tally tally) -> {
-        LongStream later = startsAfter(previous, steps.rows(term, tally));
+        LongStream later =
+            Steps.after(previous, steps.rows(term, tally)).stream().mapToLong(StepMatch::start);
         LongStream counted = tally == Guard.Tally.EVENTS ? later : later.distinct();
         yield allowedBy(count, n -> counted.skip(n - 1).findFirst().orElse(Times.FOREVER));
       }
       default -> Range.ALWAYS;
     };
-  }
-
-  /** The rows are in order. A scan for each step would take hours for a chronic patient. */
-  private static LongStream startsAfter(long time, List<StepMatch> rows) {
-    List<Long> starts = Lists.transform(rows, StepMatch::start);
-    int first = ~Collections.binarySearch(starts, time, (start, _) -> start > time ? 1 : -1);
-    return rows.subList(first, rows.size()).stream().mapToLong(StepMatch::start);
   }
 
   private static Range allowedBy(Guard.Count count, LongUnaryOperator nth) {

@@ -1,5 +1,6 @@
 package org.halvern.reference;
 
+import java.util.List;
 import org.halvern.model.AsWritten;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -12,6 +13,7 @@ import org.halvern.reference.Moment.Kind;
  *
  * @param to the same as {@code from} if it has no end
  * @param visit empty for none
+ * @param amounts its value, by each way in which it has passed its selector and guards
  */
 record StepMatch(
     Moment from,
@@ -21,7 +23,8 @@ record StepMatch(
     String concept,
     long date,
     String site,
-    String visit) {
+    String visit,
+    List<Amount> amounts) {
   static StepMatch of(Event event, TimeScale scale) {
     Moment from =
         Moment.of(
@@ -53,7 +56,8 @@ record StepMatch(
         AsWritten.conceptOf(event),
         event.localDate(),
         siteOf(event),
-        event.details().visit().substring(event.details().visit().indexOf('/') + 1));
+        event.details().visit().substring(event.details().visit().indexOf('/') + 1),
+        Amount.NONE);
   }
 
   /** See {@link Event#heldBy}. */
@@ -63,7 +67,11 @@ record StepMatch(
   }
 
   static StepMatch period(Moment from, Moment to) {
-    return new StepMatch(from, to, true, "", "", from.date(), "", "");
+    return new StepMatch(from, to, true, "", "", from.date(), "", "", Amount.NONE);
+  }
+
+  StepMatch with(List<Amount> values) {
+    return new StepMatch(from, to, isSpan, code, concept, date, site, visit, values);
   }
 
   long start() {

@@ -2,13 +2,16 @@ package org.halvern.reference;
 
 import static org.halvern.model.Times.FOREVER;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,16 +26,23 @@ import org.halvern.model.query.Selector;
 final class Steps {
   private final Timeline timeline;
   private final Function<Pattern, Stream<StepMatch>> entries;
+  private final BiFunction<Pattern, Guard.Tally, Stream<StepMatch>> completions;
   private final IdentityHashMap<Pattern, List<StepMatch>> matches = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<StepMatch>> storedRows = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<StepMatch>> united = new IdentityHashMap<>();
+  private final IdentityHashMap<Selector, Pattern> terms = new IdentityHashMap<>();
 
   /**
    * @param entries the first steps of a pattern's matches
+   * @param completions their last steps
    */
-  Steps(Timeline timeline, Function<Pattern, Stream<StepMatch>> entries) {
+  Steps(
+      Timeline timeline,
+      Function<Pattern, Stream<StepMatch>> entries,
+      BiFunction<Pattern, Guard.Tally, Stream<StepMatch>> completions) {
     this.timeline = timeline;
     this.entries = entries;
+    this.completions = completions;
   }
 
   List<StepMatch> rows(Pattern step, Guard.Tally tally) {
@@ -55,7 +65,8 @@ final class Steps {
       case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
           picked(first, rows(of, tally).stream(), rows(kept, tally).stream());
       case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
-          rows(operand, tally).stream().filter(row -> allows(guards, row));
+          rows(operand, tally).stream().flatMap(row -> guarded(guards, row).stream());
+      case Pattern.Completion(Pattern of) -> completions.apply(of, tally);
       case Pattern.Alternatives(List<Pattern> branches) ->
           branches.stream().flatMap(branch -> rows(branch, tally).stream());
       case Pattern.Spanned spanned -> rows(spanned.pattern(), tally).stream();
@@ -151,7 +162,17 @@ final class Steps {
     return all.stream().filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
   }
 
-  boolean allows(List<Guard> guards, StepMatch row) {
+  /** The match with those of its values that pass all the guards, if one does. */
+  Optional<StepMatch> guarded(List<Guard> guards, StepMatch row) {
+    if (row.amounts().size() == 1) {
+      return allows(guards, row) ? Optional.of(row) : Optional.empty();
+    }
+    List<Amount> passing =
+        row.amounts().stream().filter(each -> allows(guards, row.with(List.of(each)))).toList();
+    return passing.isEmpty() ? Optional.empty() : Optional.of(row.with(passing));
+  }
+
+  private boolean allows(List<Guard> guards, StepMatch row) {
     for (Guard guard : guards) {
       if (!allows(guard, row)) {
         return false;
@@ -167,6 +188,7 @@ final class Steps {
       case Guard.Between _, Guard.Intervening _ -> true;
       case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
           count.admits(timeline.instants(term).count(time + offsets.min(), time + offsets.max()));
+      case Guard.Changed changed -> hasChanged(changed, row);
       case Guard.Age age -> timeline.hasAge(age, row.from());
       case Guard.Counted counted -> counted.count().admits(count(counted, row));
       case Guard.During(Pattern spans, Anchor from, Range offsets) ->
@@ -178,6 +200,25 @@ final class Steps {
       case Guard.Some(Guard.Count count, List<Guard> guards) ->
           count.admits(guards.stream().filter(each -> allows(each, row)).count());
     };
+  }
+
+  /** The term's rows are in order. A scan for each step would take hours for a chronic patient. */
+  private boolean hasChanged(Guard.Changed guard, StepMatch step) {
+    Pattern term = terms.computeIfAbsent(guard.term(), Pattern.Each::new);
+    Guard.Where where = guard.sameVisit() ? Guard.Where.SAME_VISIT : Guard.Where.SAME_SITE;
+    return after(step.start() + guard.offsets().min() - 1, rows(term, Guard.Tally.INSTANTS))
+        .stream()
+        .takeWhile(row -> row.start() <= step.start() + guard.offsets().max())
+        .filter(row -> lies(row, where, step))
+        .flatMap(row -> row.amounts().stream())
+        .anyMatch(other -> step.amounts().getFirst().hasChanged(guard.change(), other));
+  }
+
+  /** Of rows in order, those that start after the time. */
+  static List<StepMatch> after(long time, List<StepMatch> rows) {
+    List<Long> starts = Lists.transform(rows, StepMatch::start);
+    int first = ~Collections.binarySearch(starts, time, (start, _) -> start > time ? 1 : -1);
+    return rows.subList(first, rows.size());
   }
 
   private long count(Guard.Counted guard, StepMatch step) {

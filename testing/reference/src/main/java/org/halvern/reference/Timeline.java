@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,6 +23,8 @@ final class Timeline {
   private final TimeScale scale;
   private final long asOf;
   private final IdentityHashMap<Selector, Instants> instants = new IdentityHashMap<>();
+  private final IdentityHashMap<Selector, IdentityHashMap<Event, List<Amount>>> amounts =
+      new IdentityHashMap<>();
 
   private final IdentityHashMap<Selector, Optional<Event>> earliestBirths = new IdentityHashMap<>();
 
@@ -41,29 +44,43 @@ final class Timeline {
    * @param once whether the events of one stored row give one between them
    */
   Stream<StepMatch> rows(Selector selector, boolean once) {
-    return rows(seen(selector), once);
+    return rows(selector, seen(selector), once);
   }
 
   private List<Event> seen(Selector selector) {
     EventTests.Test test = tests.of(selector);
     List<Event> seen = new ArrayList<>();
     for (Event event : events) {
-      test.start(event, asOf).ifPresent(seen::add);
-      test.end(event, asOf).ifPresent(seen::add);
+      for (boolean isEnd : List.of(false, true)) {
+        Event each = (isEnd ? test.end(event, asOf) : test.start(event, asOf)).orElse(null);
+        if (each != null) {
+          seen.add(each);
+          if (tests.comparesValues) {
+            amountsOf(selector).put(each, test.amounts(event, each, isEnd));
+          }
+        }
+      }
     }
     return selector instanceof Selector.Today today && !seen.isEmpty()
         ? List.of(today.asEvent())
         : seen;
   }
 
-  Stream<StepMatch> births(Selector selector, boolean once) {
-    return rows(counting(seen(selector), births(Guard.Age.BIRTH)).toList(), once);
+  private Map<Event, List<Amount>> amountsOf(Selector selector) {
+    return amounts.computeIfAbsent(selector, _ -> new IdentityHashMap<>());
   }
 
-  private Stream<StepMatch> rows(List<Event> seen, boolean once) {
+  Stream<StepMatch> births(Selector selector, boolean once) {
+    return rows(selector, counting(seen(selector), births(Guard.Age.BIRTH)).toList(), once);
+  }
+
+  private Stream<StepMatch> rows(Selector selector, List<Event> seen, boolean once) {
     return seen.stream()
         .filter(event -> !once || standsForItsRow(event, seen))
-        .map(event -> StepMatch.of(event, scale));
+        .map(
+            event ->
+                StepMatch.of(event, scale)
+                    .with(amountsOf(selector).getOrDefault(event, Amount.NONE)));
   }
 
   private static boolean standsForItsRow(Event event, List<Event> seen) {

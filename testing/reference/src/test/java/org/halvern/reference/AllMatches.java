@@ -40,6 +40,7 @@ record AllMatches(List<Event> events, TimeScale scale) {
   private Set<Match> matches(Pattern pattern, Long previous) {
     Set<Match> found = new HashSet<>();
     switch (pattern) {
+      case Pattern.Completion _ -> throw new IllegalArgumentException("no such query is made");
       case Pattern.Each each -> found.addAll(eventsOf(each.selector()));
       case Pattern.Edge edge -> {
         TreeSet<Long> all = instants(edge.of());
@@ -90,6 +91,7 @@ record AllMatches(List<Event> events, TimeScale scale) {
   private boolean holds(Guard guard, Long previous, Match match) {
     long t = match.start();
     return switch (guard) {
+      case Guard.Changed _ -> throw new IllegalArgumentException("no such query is made");
       case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
           allows(count, instants(term).stream().filter(c -> contains(offsets, c - t)).count());
       case Guard.Between(Selector term, Guard.Count count) ->

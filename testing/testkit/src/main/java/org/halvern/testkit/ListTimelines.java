@@ -216,7 +216,7 @@ public final class ListTimelines implements Timelines {
           Selector.TagIn _,
           Selector.EndOf _,
           Selector.Written _,
-          Selector.At _,
+          Selector.AtHome _,
           Selector.Today _ ->
           throw new IllegalArgumentException();
     };

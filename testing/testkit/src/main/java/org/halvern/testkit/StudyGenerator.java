@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
+import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -30,6 +31,8 @@ public final class StudyGenerator {
   /** Those that its queries may name or tell apart. With none, it draws no number for them. */
   private List<String> sites = List.of();
 
+  private boolean comparesValues;
+
   /** Set while each selector is to be another code. */
   private @Nullable Iterator<String> codesInTurn;
 
@@ -39,6 +42,11 @@ public final class StudyGenerator {
   public StudyGenerator(long seed, int stretch) {
     this.random = TinyDomain.random(seed);
     this.stretch = stretch;
+  }
+
+  /** Beside those forms they then have ITS VALUE, CONVERTING and COMPLETION OF. */
+  public void comparingValues() {
+    comparesValues = true;
   }
 
   /** Its queries then have AT, ELSEWHERE, AT THE SAME SITE and SITES OF. */
@@ -77,10 +85,68 @@ public final class StudyGenerator {
                 event.details().dateAlone() ? 0 : offset(time, event.details().dayShift()))
             .withEnd(end(time))
             .withVisit(pick("", "v1", "v1", "v2"));
-    Event own = event.at(time, details);
+    Event own = comparesValues ? valued(event.at(time, details)) : event.at(time, details);
     return details.rowCodes().isEmpty()
         ? Stream.of(own)
         : details.rowCodes().stream().map(own::withCode);
+  }
+
+  /** With numbers whose sums and products meet exactly as decimals, and not as doubles. */
+  private Event valued(Event event) {
+    double value = pick(0.6, 0.8, 0.9, 0.9, 1.2, 1.2, -0.3, 3.0, 8.0, 9.0, 0.0, Double.NaN);
+    Bound bound =
+        Double.isNaN(value) || random.nextInt(6) > 0
+            ? Bound.EXACT
+            : pick(
+                new Bound(Bound.Kind.BELOW, 0),
+                new Bound(Bound.Kind.AT_LEAST, 0),
+                new Bound(Bound.Kind.RANGE, 12));
+    return new Event(
+        event.id(),
+        event.revision(),
+        false,
+        event.patient(),
+        event.code(),
+        event.time(),
+        value,
+        pick("mg", "mg", "mg", "g", ""),
+        event.details().withBound(bound));
+  }
+
+  private String conversion() {
+    return " CONVERTING "
+        + pick("\"g\" TO \"mg\"", "\"g\" TO \"mg\"", "\"\" TO \"g\"", "\"mg\" TO \"g\"")
+        + " TIMES "
+        + pick("0.1", "0.1", "3", "0.3 PLUS 0.3", "0.7");
+  }
+
+  private String change() {
+    String way = pick("TIMES", "TIMES", "ABOVE", "BELOW", "\"mg\" ABOVE");
+    return "%sITS VALUE %s %s %s %s %s %s"
+        .formatted(
+            pick("", "", "NOT "),
+            pick(">=", ">=", ">", "<=", "<", "="),
+            way.equals("TIMES")
+                ? pick("1.5", "1.5", "1", "0.1", "0", "-3")
+                : pick("0.3", "0.3", "0", "-0.1"),
+            way,
+            selector(),
+            pick(window(), window(), "EVER BEFORE IT", "AT ANY TIME").replace("ITS END", "IT"),
+            pick("AT THE SAME SITE", "AT THE SAME SITE", "AT THE SAME SITE", "IN THE SAME VISIT"));
+  }
+
+  private String completion(int depth) {
+    String last = eventStep(depth) + pick("", "", " AND NOT " + selector() + " BEFORE IT");
+    return "COMPLETION OF (%s THEN %s%s%s)"
+        .formatted(
+            step(depth),
+            pick("", "WITHIN " + days(1) + " ", selector() + " THEN "),
+            pick(
+                last,
+                last,
+                "((%s) OR (%s THEN %s))".formatted(last, selector(), selector()),
+                "((%s) OR %s) AND %s".formatted(last, selector(), test(-1))),
+            pick("", "", " ALL WITHIN " + days(2)));
   }
 
   private @Nullable End end(long start) {
@@ -106,7 +172,11 @@ public final class StudyGenerator {
   public String query() {
     String settings = pick("", "", "BY DAY; ", "AS WRITTEN; BY DAY; ", "AS WRITTEN; ");
     String entries = pattern(2) + (random.nextInt(8) == 0 ? ") AND NOT (" + step(1) : "");
-    return settings + "(" + entries + ")" + (random.nextBoolean() ? exits(2) : "");
+    return (comparesValues ? settings.replace("AS WRITTEN; ", "") : settings)
+        + "("
+        + entries
+        + ")"
+        + (random.nextBoolean() ? exits(2) : "");
   }
 
   /** One with TODAY, AS OF or both. */
@@ -218,6 +288,9 @@ public final class StudyGenerator {
   }
 
   private String testOfSites(int depth) {
+    if (comparesValues && random.nextInt(3) > 0) {
+      return change();
+    }
     String term = depth < 0 ? selector() : eventStep(depth - 1);
     String where = pick(" ELSEWHERE", " AT THE SAME SITE");
     String window =
@@ -243,6 +316,9 @@ public final class StudyGenerator {
 
   /** A step whose matches are events, and which may therefore be asked for their sites. */
   private String eventStep(int depth) {
+    if (comparesValues && depth >= -1 && random.nextInt(4) == 0) {
+      return "(" + pick("", "FIRST ", "LAST ") + completion(depth - 1) + ")";
+    }
     return switch (random.nextInt(depth < 0 ? 3 : 7)) {
       case 0 -> "(%s %s)".formatted(pick("FIRST", "LAST"), selector());
       case 3 -> guardedBySites(depth - 1);
@@ -385,6 +461,18 @@ public final class StudyGenerator {
   }
 
   private String selector() {
+    if (comparesValues && random.nextInt(5) == 0) {
+      String compared =
+          pick(
+              "",
+              "",
+              " >= 0.9 ANY UNIT",
+              " = 0.9 \"mg\"",
+              " < 0.8 \"mg\"",
+              " > 0.5 \"g\"",
+              " <= 1 ANY UNIT");
+      return "(" + selector() + conversion() + compared + ")";
+    }
     if (codesInTurn != null) {
       return codesInTurn.next();
     }
@@ -416,7 +504,7 @@ public final class StudyGenerator {
     }
     return pick(
         " > 0 ANY UNIT",
-        " >= 1.5 TIMES \"n\"",
+        comparesValues ? " > 0.8 ANY UNIT" : " >= 1.5 TIMES \"n\"",
         " WHERE \"n\" < 2",
         " WHERE \"k\" IN (\"x\" OR \"z\")",
         " WHERE \"k\" NOT IN \"x\"",

@@ -12,6 +12,7 @@ tokens {
   NO_LATER_THAN, OF, SAVED, THE_EARLIEST_OF, THE_END_OF, THE_NEXT, TIMES, WHERE,
   WHOLLY_IN_THE_SAME_SPAN_OF,
   AT_THE_SAME_SITE, ELSEWHERE, SITES_OF,
+  ABOVE, BELOW, COMPLETION_OF, CONVERTING, ITS_VALUE, PLUS,
 
   AS_OF, TODAY
 }
@@ -36,10 +37,11 @@ link
 test
   : age
   | anchor (window | timeLimit+)
-  | count? (group | DURING operand window? | tally? operand place*)
+  | count? (group | change | DURING operand window? | tally? operand place*)
   ;
 
 group      : quantity=(ANY | ALL)? OF OPEN test (COMMA test)* CLOSE;
+change     : ITS_VALUE comparison (way=TIMES | unit=QUOTED? way=(ABOVE | BELOW)) operand place*;
 tally      : EVENTS_OF | CODES_OF | DATES_OF | SITES_OF;
 
 place
@@ -55,7 +57,8 @@ joined     : JOINED WITHIN duration;
 clipped    : CLIPPED (FROM first=QUOTED (TO last=QUOTED)? | TO last=QUOTED);
 
 operand    : edge=(FIRST | LAST)? END_OF? atom filter*;
-atom       : MAPPED_TO? UNDER? QUOTED | SAVED QUOTED | TODAY | name | OPEN cohort CLOSE;
+atom       : MAPPED_TO? UNDER? QUOTED | SAVED QUOTED | TODAY | name | COMPLETION_OF atom
+           | OPEN cohort CLOSE;
 name       : NAME | NUMBER | WITH;
 
 filter
@@ -63,9 +66,11 @@ filter
   | timeLimit
   | WITH tag=QUOTED
   | AT site=QUOTED
+  | conversion
   | WHERE key=QUOTED (comparison | NOT? IN atom)
   ;
 
+conversion : CONVERTING from=QUOTED TO to=QUOTED TIMES factor=NUMBER (PLUS plus=NUMBER)?;
 timeLimit  : (SINCE | UNTIL) time=QUOTED;
 comparison : operator=(LESS | LESS_OR_EQUAL | EQUAL | GREATER_OR_EQUAL | GREATER) NUMBER;
 count      : NOT | AT (LEAST | MOST) NUMBER;

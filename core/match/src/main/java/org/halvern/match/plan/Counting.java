@@ -22,6 +22,7 @@ final class Counting {
     return switch (forStarts(pattern)) {
       case Pattern.Picked(boolean _, Pattern of, Pattern kept) when of.equals(kept) ->
           forMembers(of);
+      case Pattern.Completion(Pattern of) -> forMembers(of);
       // With no filter, it also takes the birth to which a vague one yields.
       case Pattern.Births(Selector all)
           when !Selectors.has(all, Selector.Filtered.class::isInstance) ->

@@ -7,6 +7,7 @@ import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -87,23 +88,7 @@ public final class EveryEvent implements Guard.Parts {
       case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
           new Pattern.Guarded(
               term(operand), guards.stream().map(guard -> simplest(guard.map(this))).toList());
-      case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
-          new Pattern.Sequence(parts.stream().map(this::term).toList(), gaps);
-      case Pattern.Alternatives(List<Pattern> branches) ->
-          new Pattern.Alternatives(branches.stream().map(this::term).toList());
-      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
-          new Pattern.Spanned(term(inner), maxSeconds);
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
-          new Pattern.Periods(
-              term(entries), exits.stream().map(this::exit).toList(), gap, clip, dates);
-    };
-  }
-
-  private Exit exit(Exit exit) {
-    return switch (exit) {
-      case Exit.Offset _ -> exit;
-      case Exit.SpanEnd(Pattern spans) -> new Exit.SpanEnd(term(spans));
-      case Exit.Next(Pattern next) -> new Exit.Next(term(next));
+      default -> Patterns.map(pattern, this);
     };
   }
 

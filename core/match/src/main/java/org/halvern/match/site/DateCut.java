@@ -122,6 +122,16 @@ record DateCut(long lastDate) {
     }
 
     @Override
+    public double exactValue() {
+      return of.exactValue();
+    }
+
+    @Override
+    public String unit() {
+      return of.unit();
+    }
+
+    @Override
     public String code() {
       return of.code();
     }

@@ -131,7 +131,7 @@ final class DerivedSelection implements Timelines.Selection {
   }
 
   /** Appends keys that come in any order, with repeats, and stops once it has passed the limit. */
-  private static final class Instants {
+  static final class Instants {
     private final LongArrayList keys;
     private final int first;
     private final int limit;

@@ -1,21 +1,26 @@
 package org.halvern.match.site;
 
+import com.google.common.collect.Comparators;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.halvern.model.Timelines;
 import org.halvern.model.Timelines.Selection;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 import org.halvern.model.query.Threshold;
 
 /** A store that also takes the filters which only its own site can work out. */
 record HomeTimelines(String site, Timelines store) implements Timelines {
   @Override
   public Selection select(Selector selector) {
-    return store.select(stored(selector));
+    return selection(selector, false);
   }
 
   @Override
   public Selection selectDates(Selector selector) {
-    return store.selectDates(stored(selector));
+    return selection(selector, true);
   }
 
   @Override
@@ -25,7 +30,7 @@ record HomeTimelines(String site, Timelines store) implements Timelines {
 
   @Override
   public Map<String, String> units(Selector selector) {
-    return store.units(stored(selector));
+    return converted(selector, store::units);
   }
 
   @Override
@@ -35,7 +40,7 @@ record HomeTimelines(String site, Timelines store) implements Timelines {
 
   @Override
   public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
-    return store.commonUnits(stored(selector), threshold);
+    return converted(selector, stored -> store.commonUnits(stored, threshold));
   }
 
   @Override
@@ -44,6 +49,39 @@ record HomeTimelines(String site, Timelines store) implements Timelines {
   }
 
   private Selector stored(Selector selector) {
-    return new OwnSite(site).resolve(selector);
+    return ValueSource.storedOf(sourcesOf(selector));
+  }
+
+  private List<ValueSource> sourcesOf(Selector selector) {
+    return ValueSource.of(
+        Selectors.has(selector, Selector.At.class::isInstance)
+            ? new OwnSite(site).resolve(selector)
+            : selector);
+  }
+
+  private Selection selection(Selector selector, boolean byDate) {
+    List<ValueSource> sources = sourcesOf(selector);
+    if (sources.stream().anyMatch(source -> !source.tests().isEmpty())) {
+      return new PairedSelection(sources, byDate, store, this::sourcesOf);
+    }
+    Selector stored = ValueSource.storedOf(sources);
+    return byDate ? store.selectDates(stored) : store.select(stored);
+  }
+
+  /** The units that the stored ones become, each with a code. */
+  private Map<String, String> converted(
+      Selector selector, Function<Selector, Map<String, String>> storedUnits) {
+    Map<String, String> units = new HashMap<>();
+    for (ValueSource source : sourcesOf(selector)) {
+      Map<String, String> stored = storedUnits.apply(source.stored());
+      if (stored.size() >= MOST_UNITS) {
+        // Its size is what tells that it was cut short.
+        return stored;
+      }
+      stored.forEach(
+          (unit, code) ->
+              units.merge(new Scaling(unit, source.conversions()).unit, code, Comparators::min));
+    }
+    return units;
   }
 }

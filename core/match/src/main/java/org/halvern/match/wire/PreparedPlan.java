@@ -58,7 +58,7 @@ public final class PreparedPlan {
     tracked = plan.tracked();
     hasHomeFilters =
         plan.program().selectors().stream()
-            .anyMatch(selector -> Selectors.has(selector, Selector.At.class::isInstance));
+            .anyMatch(selector -> Selectors.has(selector, Selector.AtHome.class::isInstance));
   }
 
   /**

@@ -9,11 +9,27 @@ public final class BareCodes {
   /** A list that selectors share stays one object, and so is sent and resolved once. */
   private final IdentityHashMap<Selector, Selector> lists = new IdentityHashMap<>();
 
+  private final boolean keepsConversions;
+
+  public BareCodes() {
+    this(false);
+  }
+
+  private BareCodes(boolean keepsConversions) {
+    this.keepsConversions = keepsConversions;
+  }
+
+  /** For a question about units, which a conversion changes without choosing among events. */
+  public static BareCodes keepingConversions() {
+    return new BareCodes(true);
+  }
+
   /** Every event of the codes of which the selector may accept one. */
   public Selector of(Selector selector) {
     return switch (selector) {
       case Selector.Named _, Selector.Codes _, Selector.Under _ -> selector;
       case Selector.Except except -> of(except.accepted());
+      case Selector.Converted converted when keepsConversions -> converted.on(of(converted.of()));
       case Selector.Filtered filtered -> of(filtered.of());
       case Selector.AnyOf any -> {
         Selector known = lists.get(any);

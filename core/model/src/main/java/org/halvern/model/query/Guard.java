@@ -53,6 +53,16 @@ public sealed interface Guard {
   /** An edge of the step itself lies in a range of times or, if relative, of offsets from t. */
   record Timed(Anchor edge, Range range, boolean relative) implements Guard {}
 
+  /**
+   * Some event of the term, at the step's site and at these offsets, has a value from which the
+   * step's own has changed so. A bound is no value.
+   *
+   * @param compared the {@link Selector.Compared} of the step's events and the term's
+   */
+  record Changed(
+      Selector term, ValueChange change, Range offsets, boolean sameVisit, Selector compared)
+      implements Guard {}
+
   /** Counts the guards that hold. None of them counts between steps. */
   record Some(Count count, List<Guard> guards) implements Guard {}
 
@@ -70,6 +80,13 @@ public sealed interface Guard {
       case Around(Selector term, Count count, Range offsets) ->
           new Around(parts.selector(term), count, offsets);
       case Between(Selector term, Count count) -> new Between(parts.selector(term), count);
+      case Changed changed ->
+          new Changed(
+              parts.selector(changed.term),
+              changed.change,
+              changed.offsets,
+              changed.sameVisit,
+              parts.selector(changed.compared));
       case Counted counted ->
           new Counted(
               parts.term(counted.term),
@@ -101,7 +118,7 @@ public sealed interface Guard {
   /** Whether it depends on when its own step ends. */
   default boolean readsEnd() {
     return switch (this) {
-      case Around _, Between _, Intervening _, Age _ -> false;
+      case Around _, Between _, Intervening _, Age _, Changed _ -> false;
       case Counted counted -> counted.windows.stream().anyMatch(each -> each.from == Anchor.END);
       case During during -> during.from == Anchor.END;
       case Timed timed -> timed.edge == Anchor.END;

@@ -30,6 +30,9 @@ public sealed interface Pattern {
   /** The matches whose end minus start is at most {@code maxSeconds}: ALL WITHIN. */
   record Spanned(Pattern pattern, long maxSeconds) implements Pattern {}
 
+  /** A step: those matches of the last step of a sequence at which a match of it ends. */
+  record Completion(Pattern of) implements Pattern {}
+
   /** An {@link Edge} of any step. Every match at that instant stays. */
   record Picked(boolean first, Pattern of, Pattern kept) implements Pattern {
     /** Mostly the two patterns are one, and comparing it twice would double with every level. */

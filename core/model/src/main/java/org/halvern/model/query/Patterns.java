@@ -1,7 +1,9 @@
 package org.halvern.model.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What can be said of a pattern's first steps. */
@@ -36,7 +38,86 @@ public final class Patterns {
       case Pattern.Sequence sequence -> List.of(sequence.parts().getFirst());
       case Pattern.Spanned spanned -> List.of(spanned.pattern());
       case Pattern.Periods periods -> List.of(periods.entries());
+      case Pattern.Completion completion -> List.of(lastStep(completion.of()));
       case Pattern.Alternatives any -> any.branches();
+    };
+  }
+
+  private static Pattern lastStep(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Sequence sequence -> lastStep(sequence.parts().getLast());
+      case Pattern.Spanned spanned -> lastStep(spanned.pattern());
+      case Pattern.Alternatives any ->
+          new Pattern.Alternatives(any.branches().stream().map(Patterns::lastStep).toList());
+      default -> pattern;
+    };
+  }
+
+  /** With a filter on the events of its last step, which must be no periods. */
+  public static Pattern filtered(Pattern pattern, UnaryOperator<Selector> filter) {
+    return switch (pattern) {
+      case Pattern.Each(Selector selector) -> new Pattern.Each(filter.apply(selector));
+      case Pattern.Births(Selector selector) -> new Pattern.Births(filter.apply(selector));
+      case Pattern.Edge(boolean first, Selector of, Selector kept) ->
+          new Pattern.Edge(first, of, filter.apply(kept));
+      case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
+          new Pattern.Picked(first, of, filtered(kept, filter));
+      case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
+          new Pattern.Guarded(filtered(operand, filter), guards);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          new Pattern.Alternatives(branches.stream().map(each -> filtered(each, filter)).toList());
+      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
+          new Pattern.Spanned(filtered(inner, filter), maxSeconds);
+      case Pattern.Completion(Pattern of) -> new Pattern.Completion(filtered(of, filter));
+      case Pattern.Sequence sequence ->
+          endingWith(sequence, filtered(sequence.parts().getLast(), filter));
+      case Pattern.Periods _ -> throw new IllegalArgumentException("periods are no events");
+    };
+  }
+
+  /** With another last part. */
+  public static Pattern endingWith(Pattern.Sequence sequence, Pattern last) {
+    List<Pattern> parts = new ArrayList<>(sequence.parts());
+    parts.set(parts.size() - 1, last);
+    return new Pattern.Sequence(List.copyOf(parts), sequence.gaps());
+  }
+
+  /** The pattern with its own selectors and parts replaced, from left to right. */
+  public static Pattern map(Pattern pattern, Guard.Parts parts) {
+    return switch (pattern) {
+      case Pattern.Each(Selector selector) -> new Pattern.Each(parts.selector(selector));
+      case Pattern.Births(Selector selector) -> new Pattern.Births(parts.selector(selector));
+      case Pattern.Edge(boolean first, Selector of, Selector kept) ->
+          new Pattern.Edge(first, parts.selector(of), parts.selector(kept));
+      case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
+          new Pattern.Guarded(
+              parts.term(operand), guards.stream().map(guard -> guard.map(parts)).toList());
+      case Pattern.Sequence(List<Pattern> steps, List<Range> gaps) ->
+          new Pattern.Sequence(steps.stream().map(parts::term).toList(), gaps);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          new Pattern.Alternatives(branches.stream().map(parts::term).toList());
+      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
+          new Pattern.Spanned(parts.term(inner), maxSeconds);
+      case Pattern.Completion(Pattern of) -> new Pattern.Completion(parts.term(of));
+      case Pattern.Picked(boolean first, Pattern of, Pattern kept) -> {
+        Pattern all = parts.term(of);
+        yield new Pattern.Picked(first, all, kept.equals(of) ? all : parts.term(kept));
+      }
+      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
+          new Pattern.Periods(
+              parts.term(entries),
+              exits.stream().map(exit -> map(exit, parts)).toList(),
+              gap,
+              clip,
+              dates);
+    };
+  }
+
+  private static Exit map(Exit exit, Guard.Parts parts) {
+    return switch (exit) {
+      case Exit.Offset _ -> exit;
+      case Exit.SpanEnd(Pattern spans) -> new Exit.SpanEnd(parts.term(spans));
+      case Exit.Next(Pattern term) -> new Exit.Next(parts.term(term));
     };
   }
 }

@@ -174,8 +174,39 @@ public sealed interface Selector {
     }
   }
 
-  /** The events that one site holds. No store sees this: each site knows its own name. */
-  record At(Selector of, String site) implements Filtered {
+  /** A filter that each site works out before its store sees the selector. */
+  sealed interface AtHome extends Filtered {}
+
+  /** The same events, with their values converted for the filters and guards that follow. */
+  record Converted(Selector of, Conversion conversion) implements AtHome {
+    @Override
+    public Converted on(Selector other) {
+      return new Converted(other, conversion);
+    }
+  }
+
+  /** The same events, as both sides of a {@link Guard.Changed}. Their units are judged together. */
+  record Compared(Selector of, Unit unit) implements AtHome {
+    @Override
+    public Compared on(Selector other) {
+      return new Compared(other, unit);
+    }
+  }
+
+  /**
+   * The events that pass a guard which reads only values at their own site. Only a plan has this.
+   *
+   * @param test a {@link Guard.Changed}, or a {@link Guard.Some} of such tests
+   */
+  record Paired(Selector of, Guard test, boolean byDay) implements AtHome {
+    @Override
+    public Paired on(Selector other) {
+      return new Paired(other, test, byDay);
+    }
+  }
+
+  /** The events that one site holds. */
+  record At(Selector of, String site) implements AtHome {
     @Override
     public At on(Selector other) {
       return new At(other, site);
@@ -195,12 +226,17 @@ public sealed interface Selector {
     /** This spelling alone, as under the rules of the first release. */
     record Exactly(String text) implements Unit {}
 
+    /** Any but these. No query writes it. */
+    record OtherThan(List<String> texts) implements Unit {}
+
     default boolean admits(String stored) {
       return switch (this) {
         case Unstated _, Any _ -> true;
         case Stated(String text) ->
             Units.areSame(text, stored) || Units.areSame(text, Texts.composed(stored));
         case Exactly(String text) -> text.equals(stored);
+        case OtherThan(List<String> texts) ->
+            texts.stream().noneMatch(text -> new Stated(text).admits(stored));
       };
     }
   }

@@ -97,55 +97,17 @@ public final class Selectors {
   }
 
   private static Pattern rewrite(Pattern pattern, UnaryOperator<Selector> change) {
-    return switch (pattern) {
-      case Pattern.Each(Selector selector) -> new Pattern.Each(change.apply(selector));
-      case Pattern.Edge(boolean first, Selector of, Selector kept) ->
-          new Pattern.Edge(first, change.apply(of), change.apply(kept));
-      case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
-          new Pattern.Guarded(
-              rewrite(operand, change), map(guards, guard -> rewrite(guard, change)));
-      case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
-          new Pattern.Sequence(map(parts, part -> rewrite(part, change)), gaps);
-      case Pattern.Alternatives(List<Pattern> branches) ->
-          new Pattern.Alternatives(map(branches, branch -> rewrite(branch, change)));
-      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
-          new Pattern.Spanned(rewrite(inner, change), maxSeconds);
-      case Pattern.Picked(boolean first, Pattern of, Pattern kept) -> {
-        Pattern all = rewrite(of, change);
-        yield new Pattern.Picked(first, all, kept.equals(of) ? all : rewrite(kept, change));
+    return new Guard.Parts() {
+      @Override
+      public Selector selector(Selector term) {
+        return change.apply(term);
       }
-      case Pattern.Births(Selector selector) -> new Pattern.Births(change.apply(selector));
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
-          new Pattern.Periods(
-              rewrite(entries, change),
-              map(exits, exit -> rewrite(exit, change)),
-              gap,
-              clip,
-              dates);
-    };
-  }
 
-  private static Guard rewrite(Guard guard, UnaryOperator<Selector> change) {
-    return guard.map(
-        new Guard.Parts() {
-          @Override
-          public Selector selector(Selector term) {
-            return change.apply(term);
-          }
-
-          @Override
-          public Pattern term(Pattern term) {
-            return rewrite(term, change);
-          }
-        });
-  }
-
-  private static Exit rewrite(Exit exit, UnaryOperator<Selector> change) {
-    return switch (exit) {
-      case Exit.Offset _ -> exit;
-      case Exit.SpanEnd(Pattern spans) -> new Exit.SpanEnd(rewrite(spans, change));
-      case Exit.Next(Pattern term) -> new Exit.Next(rewrite(term, change));
-    };
+      @Override
+      public Pattern term(Pattern term) {
+        return Patterns.map(term, this);
+      }
+    }.term(pattern);
   }
 
   private static <T> List<T> map(List<T> items, UnaryOperator<T> change) {

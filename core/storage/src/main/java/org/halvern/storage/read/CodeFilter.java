@@ -189,7 +189,7 @@ public final class CodeFilter {
           Selector.EndOf _,
           Selector.Written _,
           Selector.Today _,
-          Selector.At _ ->
+          Selector.AtHome _ ->
           throw notForStorage();
     };
   }

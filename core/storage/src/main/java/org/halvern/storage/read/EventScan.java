@@ -159,6 +159,16 @@ final class EventScan implements Timelines.Row {
   }
 
   @Override
+  public double exactValue() {
+    return reader().exactValue(row);
+  }
+
+  @Override
+  public String unit() {
+    return reader().unit(row);
+  }
+
+  @Override
   public List<String> rowCodes() {
     return segment.details == null ? List.of() : segment.details.rowCodes(series(), row);
   }

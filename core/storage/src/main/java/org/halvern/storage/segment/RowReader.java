@@ -2,6 +2,7 @@ package org.halvern.storage.segment;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Objects;
+import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.storage.state.Content;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,22 @@ public final class RowReader {
     DetailColumns columns = segment.details;
     return columns != null
         && columns.shapeTable.isDateAlone(columns.shapeOf(columns.formAt(series, row)));
+  }
+
+  /** NaN for none, and for a bound or a range. */
+  public double exactValue(int row) {
+    moveToSeriesOf(row);
+    DetailColumns columns = segment.details;
+    return columns == null
+            || columns.shapeTable.bound(columns.shapeOf(columns.formAt(series, row))).kind()
+                == Bound.Kind.EXACT
+        ? segment.values.get(row)
+        : Double.NaN;
+  }
+
+  public String unit(int row) {
+    moveToSeriesOf(row);
+    return unit;
   }
 
   private void moveToSeriesOf(int row) {

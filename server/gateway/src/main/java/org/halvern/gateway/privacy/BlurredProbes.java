@@ -26,7 +26,7 @@ public final class BlurredProbes {
     var blurred = new BlurredProbes();
     return new Probes(
         probes.events().stream().map(blurred::events).toList(),
-        probes.units().stream().map(blurred.bare::of).toList(),
+        probes.units().stream().map(BareCodes.keepingConversions()::of).toList(),
         threshold);
   }
 

@@ -1,0 +1,63 @@
+package org.halvern.reference;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.halvern.model.Bound;
+import org.halvern.model.Event;
+import org.halvern.model.query.Conversion;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.ValueChange;
+import org.jspecify.annotations.Nullable;
+
+/** An event's value as a selector gives it. It is exact, and null for none. */
+record Amount(@Nullable BigDecimal value, Bound.Kind kind, BigDecimal upper, String unit) {
+  static final List<Amount> NONE = List.of(new Amount(null, Bound.Kind.EXACT, BigDecimal.ZERO, ""));
+
+  static Amount of(Event event) {
+    Bound bound = event.details().bound();
+    return new Amount(
+        event.hasValue() ? BigDecimal.valueOf(event.value()) : null,
+        bound.kind(),
+        BigDecimal.valueOf(bound.upper()),
+        event.unit());
+  }
+
+  Amount converted(Conversion conversion) {
+    if (value == null || !conversion.appliesTo(unit)) {
+      return this;
+    }
+    BigDecimal factor = BigDecimal.valueOf(conversion.factor());
+    BigDecimal plus = BigDecimal.valueOf(conversion.plus());
+    return new Amount(
+        value.multiply(factor).add(plus), kind, upper.multiply(factor).add(plus), conversion.to());
+  }
+
+  /** Only on which side of the threshold each number lies matters. */
+  boolean passes(Selector.Valued test) {
+    BigDecimal threshold = BigDecimal.valueOf(test.threshold());
+    return value != null
+        && test.unit().admits(unit)
+        && new Bound(kind, upper.compareTo(threshold))
+            .passes(value.compareTo(threshold), test.comparison(), 0);
+  }
+
+  boolean hasChanged(ValueChange change, Amount other) {
+    BigDecimal v = exactIn(change.unit());
+    BigDecimal w = other.exactIn(change.unit());
+    if (v == null || w == null) {
+      return false;
+    }
+    BigDecimal k = BigDecimal.valueOf(change.amount());
+    int order =
+        switch (change.kind()) {
+          case TIMES -> v.compareTo(k.multiply(w));
+          case ABOVE -> v.subtract(w).compareTo(k);
+          case BELOW -> w.subtract(v).compareTo(k);
+        };
+    return change.comparison().holds(order, 0);
+  }
+
+  private @Nullable BigDecimal exactIn(Selector.Unit wanted) {
+    return kind == Bound.Kind.EXACT && wanted.admits(unit) ? value : null;
+  }
+}

@@ -58,7 +58,8 @@ class CheckerTest {
     IntStream.range(0, population.patients()).forEach(p -> batches.add(population.fragments(p)));
     IntStream.range(0, writes).forEach(n -> batches.add(stream.write(n).parts()));
     for (var batch : batches) {
-      batch.forEach((site, events) -> events.forEach(e -> newest.put(site + e.id(), e)));
+      batch.forEach(
+          (site, events) -> events.forEach(e -> newest.put(site + e.id(), e.heldBy(site))));
     }
     return newest.values().stream().filter(event -> !event.deleted()).toList();
   }

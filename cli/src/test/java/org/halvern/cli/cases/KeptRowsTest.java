@@ -158,6 +158,50 @@ final class KeptRowsTest {
   }
 
   @Test
+  void aDeltaStopsAtAConceptThatOnlyAnEarlierTableLists() throws IOException {
+    load(conditions("1,SNOMED,1\n2,SNOMED,2\n-3,SNOMED,3\n", "1,p1,1")).succeeded();
+
+    assertThat(load(conditions("", "2,p2,2", "3,p2,-3", "4,p2,9"), "--add").expect(2).err())
+        .contains("table concept says", "[-3, 2]");
+    load(conditions("2,SNOMED,2\n", "2,p2,2", "4,p2,9"), "--add").succeeded();
+    assertThat(sites.with("SNOMED:2")).containsExactly("p2 2024-01-01");
+
+    load(conditions("", "3,p2,-3"), "--add", "--yes").succeeded();
+    load(conditions("", "5,p2,1"), "--add").succeeded();
+  }
+
+  @Test
+  void andAtAVisitThatOnlyAnEarlierHierarchyMayClass() throws IOException {
+    String hierarchy = "ancestor_concept_id,descendant_concept_id\n9201,50\n";
+    Path first = visits("1,p1,51,2024-01-01,2024-01-01,");
+    Files.writeString(first.resolve("concept_ancestor.csv"), hierarchy);
+    load(first).succeeded();
+    load(visits("2,p1,51,2024-01-02,2024-01-02,"), "--add").succeeded();
+
+    Path delta = visits("3,p1,50,2024-02-01,2024-02-05,");
+    assertThat(load(delta, "--add").expect(2).err()).contains("table concept_ancestor", "[50]");
+    load(delta, "--add", "--concepts", first).succeeded();
+    assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-02-01");
+  }
+
+  @Test
+  void oneSiteDoesNotTakeADealtSourceOverUnasked() throws IOException {
+    Path whole =
+        sites.omop(Stream.iterate(0, i -> i < 20, i -> i + 1).map(i -> i + ",p1," + i).toList());
+    deal(whole).succeeded();
+
+    assertThat(load(whole, "--replace").expect(2).err()).contains("was dealt");
+    assertThat(sites.load(whole, "--source", "other", "--instead-of", source).expect(2).err())
+        .contains("was dealt");
+    assertThat(sites.with(POTASSIUM)).hasSize(20);
+
+    load(whole, "--replace", "--yes").succeeded();
+    sites.run("unload", "--site", "b", "--source", source).succeeded();
+    load(whole, "--replace").succeeded();
+    assertThat(sites.with(POTASSIUM)).hasSize(20);
+  }
+
+  @Test
   void anotherSystemsConceptsAndProvidersChangeNoEarlierRowUnasked() throws IOException {
     load(seenBy(7, "1,p1")).succeeded();
 
@@ -177,6 +221,19 @@ final class KeptRowsTest {
 
     assertThat(sites.with("ADT:admission"))
         .containsExactly("p1 2024-01-01", "p2 2024-02-01", "p2 2024-03-01");
+  }
+
+  @Test
+  void aWholeExtractKeepsThemUnlessItBringsItsOwn() throws IOException {
+    Path whole = visits("1,p1,0,2024-01-01,2024-01-05,WARD");
+    load(whole, "--visits", sites.file("code,kind", "WARD,inpatient")).succeeded();
+    for (int times = 0; times < 2; times++) {
+      load(whole, "--replace").succeeded();
+      assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-01-01");
+    }
+
+    load(whole, "--replace", "--yes", "--visits", sites.file("code,kind")).succeeded();
+    assertThat(sites.with("ADT:admission")).isEmpty();
   }
 
   @Test

@@ -45,12 +45,13 @@ public final class VisitMap {
   private final Map<String, String> earlierNotes;
   private final Map<String, Set<VisitKind>> given = new HashMap<>();
 
-  /** Not before the first row, since a whole extract forgets the kept ones. */
+  /** Not before the first row, since a whole extract with a file forgets the kept ones. */
   private final Supplier<Map<String, Set<VisitKind>>> kinds = Suppliers.memoize(this::givenOrKept);
 
   private final Multiset<String> unclassed = HashMultiset.create();
   private final Multiset<String> longVisits = HashMultiset.create();
   private long visits;
+  private boolean hasFile;
   private Hierarchy hierarchy = NO_HIERARCHY;
 
   /**
@@ -74,12 +75,13 @@ public final class VisitMap {
   }
 
   void keep() {
-    given.forEach((code, its) -> notes.put(NOTE + code, VisitKind.written(its)));
+    kinds.get().forEach((code, its) -> notes.put(NOTE + code, VisitKind.written(its)));
   }
 
   private Map<String, Set<VisitKind>> givenOrKept() {
     Map<String, Set<VisitKind>> all = new HashMap<>(given);
-    notes.forEach(
+    Map<String, String> kept = hasFile ? notes : earlierNotes;
+    kept.forEach(
         (name, its) -> {
           if (name.startsWith(NOTE)) {
             all.putIfAbsent(name.substring(NOTE.length()), VisitKind.setOf(its));
@@ -111,6 +113,7 @@ public final class VisitMap {
 
   /** Reads a table with the columns code and kind. A code may have several rows. */
   public void read(Path file, Notation notation) throws IOException {
+    hasFile = true;
     new Table("visits", file, notation)
         .read(
             List.of("code", "kind"),

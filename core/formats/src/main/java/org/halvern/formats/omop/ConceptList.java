@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ final class ConceptList {
 
   @Nullable Listed find(long id) {
     return places.containsKey(id) ? at(places.get(id)) : null;
+  }
+
+  void forEachId(LongConsumer action) {
+    forEachPlace(
+        place -> action.accept(pages.get(place >>> PAGE_BITS).getLong(place & (PAGE_BYTES - 1))));
   }
 
   /** By their code, the concepts that have it in common with another. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
@@ -178,6 +179,15 @@ final class Concepts {
       }
     }
     return rows;
+  }
+
+  /** The ids that rows have named, and that no table lists. */
+  List<Long> unlisted() {
+    return used.values().stream().filter(concept -> concept.row == null).map(Named::id).toList();
+  }
+
+  void forEachListed(LongConsumer id) {
+    all.forEachId(id);
   }
 
   /** Whether a row of an earlier load may now have other codes. */

@@ -116,6 +116,10 @@ public final class OmopImport {
           new OmopRules(concepts, providers, visits, intake.siteChooser(), hasPersons).format(),
           visitMap -> earlierFormat(earlierProviders, visitMap, hasPersons));
     }
+    var earlier = new EarlierVocabulary(store, intake.declared());
+    earlier.requireListed(concepts, keptConcepts.keySet());
+    earlier.requireHierarchy(kinds, !ancestors.isEmpty());
+    intake.whileSettling(() -> earlier.keepListed(concepts));
     intake.whileSettling(() -> SharedRows.keep(store, CONCEPTS, concepts.used(), _ -> {}));
     SharedRows.keep(store, VISIT_KINDS, kinds.used(), _ -> {});
   }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.table.Table;
@@ -131,6 +132,14 @@ final class VisitKinds {
     Map<String, String> rows = new HashMap<>();
     used.forEach((concept, kinds) -> rows.put(concept.toString(), VisitKind.written(kinds)));
     return rows;
+  }
+
+  /** The ids of those that have no kind. */
+  Set<String> unclassed() {
+    return used.entrySet().stream()
+        .filter(concept -> concept.getValue().isEmpty() && !USUAL.containsKey(concept.getKey()))
+        .map(concept -> concept.getKey().toString())
+        .collect(Collectors.toSet());
   }
 
   /** Whether a visit of an earlier load may now be of another kind. */

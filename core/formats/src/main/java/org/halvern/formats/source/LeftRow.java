@@ -12,7 +12,7 @@ import org.halvern.model.Event;
  *
  * @param keys one of these is among the {@link #keysOf} any event that may be it. Each begins with
  *     the digest of a patient, and a longer one is a closer likeness
- * @param isUnknown whether release 0.2 retracted it and kept nothing of it, so that it may be any
+ * @param isUnknown whether release 0.2 or an unload has kept nothing of it, so that it may be any
  *     new event
  * @param isKept whether a delta has it among the kept rows, so that only one of the delta's own may
  *     be it

@@ -40,7 +40,7 @@ final class ChangedRows {
   /** By their ids, those of their keys that are of a code and its date. */
   private final Map<String, List<String>> keysOfDate = new HashMap<>();
 
-  /** The ids of those that release 0.2 corrected, whose source is not known. */
+  /** The ids of those whose source is not known: release 0.2 corrected them, or it has gone. */
   private final Set<String> ofAnySource = new HashSet<>();
 
   /** The rows that earlier releases corrected, of which they kept no {@link Original}. */
@@ -118,14 +118,17 @@ final class ChangedRows {
 
   private void consider(Event correction, NewestRows.Finder finder) {
     String id = correction.id();
-    Optional<Original> known = StoredCorrections.storedOriginal(finder, id);
-    Original original = known.orElse(null);
+    Original original =
+        StoredCorrections.storedOriginal(finder, id)
+            .or(() -> beforeUnload(id, finder))
+            .orElse(null);
     if (original == null && isOfResources()) {
       return;
     } else if (original == null && !correction.deleted()) {
       ofAnySource.add(id);
       original = Original.of(id, request.asOwn(correction));
-    } else if (original == null && request.mayRefreshOlderRelease()) {
+    } else if (original == null
+        && (request.mayRefreshOlderRelease() || request.reloadsUnloaded())) {
       considerUnknown(id, finder);
     }
     if (original != null
@@ -145,6 +148,18 @@ final class ChangedRows {
       corrected.put(
           Suspects.leftRow(request.site(), original, correction, isOfResources()), original);
     }
+  }
+
+  /** An unload erases the {@link Original}, and the same rows may come again under any name. */
+  private Optional<Original> beforeUnload(String id, NewestRows.Finder finder) {
+    if (request.mayRefreshOlderRelease()) {
+      return Optional.empty(); // Its rows may be spelled otherwise now.
+    }
+    Optional<Event> row =
+        finder.findFirstRevision(id).filter(Original::isDue).filter(request::isOfEmptiedSource);
+    row.ifPresent(_ -> ofAnySource.add(id));
+    // Another FHIR server may have the same patient's stays.
+    return row.map(first -> Original.of(id, isOfResources() ? first : request.asOwn(first)));
   }
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */
@@ -265,8 +280,11 @@ final class ChangedRows {
     return row.isKept() ? ofDelta : ofSitesApart.getOrDefault(row.site(), ofNewEvents);
   }
 
-  /** The places in the load of the events that may be any row which release 0.2 retracted. */
+  /**
+   * The places in the load of the events that may be any row which release 0.2 retracted. After an
+   * unload that would be all, so none is listed.
+   */
   BitSet candidates() {
-    return suspectsNewRows ? newRows : new BitSet();
+    return suspectsNewRows && !request.reloadsUnloaded() ? newRows : new BitSet();
   }
 }

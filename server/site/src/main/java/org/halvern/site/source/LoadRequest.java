@@ -165,6 +165,16 @@ public final class LoadRequest {
         .anyMatch(other -> !other.getKey().equals(name) && other.getValue().getEmptiedAt() > 0);
   }
 
+  /** Whether it is the source's first load since that was unloaded. */
+  boolean reloadsUnloaded() {
+    return !holdsRows() && source().getEmptiedAt() > 0 && order.insteadOf().isEmpty();
+  }
+
+  boolean isOfEmptiedSource(Event row) {
+    return sources.getOrDefault(row.details().source(), Source.getDefaultInstance()).getEmptiedAt()
+        > 0;
+  }
+
   boolean removesRows() {
     return replaces() || !order.insteadOf().isEmpty();
   }

@@ -22,6 +22,16 @@ class Counts:
     """The columns `by` (sex, age or year), `label` and `count`, if it was asked for."""
     by_site: pd.DataFrame | None
     """The columns `site` and `count`, if it was asked for. A member may be at several sites."""
+    reports: pd.DataFrame
+    """The columns `name` and `count`, for each REPORT of a guard."""
+    incidence: pd.DataFrame
+    """The columns `name`, `people`, `events` and `person_years`, for each REPORT TIME TO."""
+    curves: pd.DataFrame
+    """Their curves: `name`, `day`, `at_risk`, `events`, `censored` and `survival`. Empty if `blurred`."""
+    left: int | None
+    """With `new_since`: how many were members on that snapshot, and are none now."""
+    coverage: pd.DataFrame | None
+    """The columns `code`, `site`, `from`, `to` and `patients`, if it was asked for."""
     person_years: float | None
     """With a breakdown of a query that has exits, as are `periods` and `open_periods`."""
     periods: int | None
@@ -37,12 +47,19 @@ class Counts:
 def counts(answer: dict[str, Any]) -> Counts:
     breakdown = answer.get("breakdown", {})
     cells = [{"by": by} | cell for by in ("sex", "age", "year") for cell in breakdown.get(by, [])]
+    reports = answer.get("reports", [])
+    timed = [report for report in reports if "people" in report]
     return Counts(
         count=_number(answer["count"]),
         blurred=answer.get("blurred", False),
         attrition=_counted(answer["attrition"], "after"),
         breakdown=_counted(cells, "by", "label") if breakdown else None,
         by_site=_counted(answer["bySite"], "site") if "bySite" in answer else None,
+        reports=_counted([report for report in reports if "count" in report], "name"),
+        incidence=_incidence(timed),
+        curves=_curves(timed),
+        left=_number(answer["left"]) if "left" in answer else None,
+        coverage=_coverage(answer["coverage"]) if "coverage" in answer else None,
         person_years=breakdown.get("personYears"),
         periods=breakdown.get("periods"),
         open_periods=breakdown.get("openPeriods"),
@@ -72,9 +89,26 @@ def cohort(export: bytes) -> pd.DataFrame:
     return frame
 
 
-def _counted(rows: list[dict[str, Any]], *labels: str) -> pd.DataFrame:
+def _incidence(reports: list[dict[str, Any]]) -> pd.DataFrame:
+    frame = _counted(reports, "name", columns=("people", "events"))
+    frame["person_years"] = pd.Series([report.get("personYears") for report in reports], dtype="float64")
+    return frame
+
+
+def _curves(reports: list[dict[str, Any]]) -> pd.DataFrame:
+    days = [{"name": report["name"]} | day for report in reports for day in report.get("curve", [])]
+    frame = pd.DataFrame(days, columns=["name", "day", "atRisk", "events", "censored", "survival"])
+    return frame.rename(columns={"atRisk": "at_risk"})
+
+
+def _coverage(rows: list[dict[str, Any]]) -> pd.DataFrame:
+    return _counted(rows, "code", "site", "from", "to", columns=("patients",))
+
+
+def _counted(rows: list[dict[str, Any]], *labels: str, columns: tuple[str, ...] = ("count",)) -> pd.DataFrame:
     frame = pd.DataFrame(rows, columns=labels)
-    frame["count"] = pd.array([_number(row["count"]) for row in rows], dtype="Int64")
+    for name in columns:
+        frame[name] = pd.array([_number(row[name]) for row in rows], dtype="Int64")
     return frame
 
 

@@ -59,12 +59,13 @@ class Gateway:
         sites: str | Sequence[str] | None = None,
         wait: float = 0,
         format: Literal["csv", "omop"] = "csv",
+        new_since: str | None = None,
     ) -> pd.DataFrame:
         """One row for each member, or for each period if the cohort has exits. `attrs` is the export's record.
 
         If a site is missing it waits `wait` seconds for it, on the same snapshot, and then raises IncompleteAnswer.
         """
-        request = _question(query, atlas, snapshot) | _at(sites) | {"format": format}
+        request = _question(query, atlas, snapshot) | _at(sites) | _since(new_since) | {"format": format}
         frame = frames.cohort(self._ask("/v1/cohorts", request, wait))
         _warn(frame.attrs["unmatchedCodes"], frame.attrs["unmatchedTags"], frame.attrs["notes"])
         return frame
@@ -79,10 +80,13 @@ class Gateway:
         wait: float = 0,
         breakdown: bool = False,
         by_site: bool = False,
+        new_since: str | None = None,
+        coverage: bool = False,
     ) -> frames.Counts:
         """The cohort's size and attrition, which a token without the role `members` may ask for too."""
         request = _question(query, atlas, snapshot) | {"attrition": True, "breakdown": breakdown}
         request |= _at(sites) | ({"bySite": True} if by_site else {})
+        request |= _since(new_since) | ({"coverage": True} if coverage else {})
         counts = frames.counts(json.loads(self._ask("/v1/queries", request, wait)))
         _warn(counts.unmatched, counts.unmatched_tags, counts.notes)
         return counts
@@ -147,6 +151,10 @@ def _question(query: str | None, atlas: Atlas | None, snapshot: str | None) -> d
 
 def _at(sites: str | Sequence[str] | None) -> dict[str, Any]:
     return {} if sites is None else {"sites": [sites] if isinstance(sites, str) else list(sites)}
+
+
+def _since(snapshot: str | None) -> dict[str, Any]:
+    return {} if snapshot is None else {"newSince": snapshot}
 
 
 def _parsed(atlas: Atlas) -> Any:

@@ -13,6 +13,9 @@ import pandas as pd
 import halvern
 
 BLEEDS = '"drug" THEN WITHIN 30 DAYS "bleed"'
+STUDY = """BY DAY; ("drug" AND "bleed" FROM 0 DAYS TO 31 DAYS AFTER IT) LASTING UNTIL 9 DAYS AFTER IT;
+  REPORT "bleed" ON OR AFTER IT CALLED "Later"; REPORT TIME TO "drug" CALLED "Drug";
+"""
 GATEWAY = halvern.Gateway(os.environ["HALVERN_GATEWAY"])
 ATLAS = Path(os.environ["HALVERN_ATLAS"])
 
@@ -37,6 +40,19 @@ class AllSitesUp(unittest.TestCase):
         )
         self.assertEqual(rows(GATEWAY.cohort(BLEEDS, snapshot=frame.attrs["snapshot"]["id"])), rows(frame))
         self.assertEqual(sorted(GATEWAY.cohort(BLEEDS, format="omop").subject_id), [-42, 7])
+
+    def test_reports_are_data_frames(self):
+        counts = GATEWAY.count(STUDY)
+        self.assertEqual(rows(counts.reports), ["Later 2"])
+        self.assertEqual(rows(counts.incidence), ["Drug 2 2 0.0"])
+        self.assertEqual(rows(counts.curves[["name", "day", "at_risk", "survival"]]), ["Drug 0 2 0.0"])
+
+    def test_new_members_and_coverage(self):
+        before = GATEWAY.count(BLEEDS).snapshot
+        counts = GATEWAY.count(BLEEDS, new_since=before, coverage=True)
+        self.assertEqual((counts.count, counts.left), (0, 0))
+        self.assertEqual(rows(counts.coverage[["code", "site"]]), ["bleed a", "bleed b", "drug a", "drug b"])
+        self.assertTrue(GATEWAY.cohort(BLEEDS, new_since=before).empty)
 
     def test_sites_are_chosen_and_counted(self):
         self.assertEqual(rows(GATEWAY.count(BLEEDS, by_site=True).by_site), ["a 2", "b 2"])

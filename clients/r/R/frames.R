@@ -1,9 +1,10 @@
 # Turns a gateway's replies into data frames.
 
-cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv", sites = NULL) {
+cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv", sites = NULL,
+                   new_since = NULL) {
   export <- tempfile(fileext = ".zip")
   on.exit(unlink(export))
-  request <- c(question(query, atlas, snapshot), at_sites(sites), format = format)
+  request <- c(question(query, atlas, snapshot), at_sites(sites), newSince = new_since, format = format)
   writeBin(ask(gateway, "/v1/cohorts", request, wait), export)
   frame <- read_table(export)
   frame[] <- Map(typed_column, names(frame), frame)
@@ -13,11 +14,13 @@ cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 
 }
 
 count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, breakdown = FALSE,
-                         sites = NULL, by_site = FALSE) {
+                         sites = NULL, by_site = FALSE, new_since = NULL, coverage = FALSE) {
   request <- c(question(query, atlas, snapshot), attrition = TRUE, breakdown = breakdown)
   request <- c(request, at_sites(sites), if (by_site) list(bySite = TRUE))
+  request <- c(request, newSince = new_since, if (coverage) list(coverage = TRUE))
   answer <- parse_reply(ask(gateway, "/v1/queries", request, wait))
   warn_of(answer)
+  timed <- Filter(function(report) is.null(report[["count"]]), answer$reports)
   cells_by <- function(by) {
     cells <- answer$breakdown[[by]]
     cbind(data.frame(by = rep(by, length(cells))), counted(cells, "label"))
@@ -28,6 +31,11 @@ count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, w
     attrition = counted(answer$attrition, "after"),
     breakdown = if (breakdown) do.call(rbind, lapply(c("sex", "age", "year"), cells_by)),
     by_site = if (by_site) counted(answer$bySite, "site"),
+    reports = counted(Filter(function(report) !is.null(report[["count"]]), answer$reports), "name"),
+    incidence = counted(timed, "name", c("people", "events", "personYears")),
+    curves = curves(timed),
+    left = if (!is.null(new_since)) number(answer$left),
+    coverage = if (coverage) counted(answer$coverage, c("code", "site", "from", "to"), "patients"),
     person_years = answer$breakdown$personYears,
     periods = answer$breakdown$periods,
     open_periods = answer$breakdown$openPeriods,
@@ -64,9 +72,15 @@ typed_column <- function(name, cells) {
   sub("^ ", "", cells)
 }
 
-counted <- function(rows, label) {
-  frame <- data.frame(vapply(rows, `[[`, "", label), vapply(rows, function(row) number(row$count), 0))
-  names(frame) <- c(label, "count")
+curves <- function(reports) {
+  days <- unlist(lapply(reports, function(report) lapply(report$curve, c, name = report$name)), recursive = FALSE)
+  counted(days, "name", c("day", "atRisk", "events", "censored", "survival"))
+}
+
+counted <- function(rows, labels, numbers = "count") {
+  texts <- lapply(labels, function(name) vapply(rows, function(row) c(row[[name]], NA_character_)[1], ""))
+  frame <- data.frame(c(texts, lapply(numbers, function(name) vapply(rows, function(row) number(row[[name]]), 0))))
+  names(frame) <- tolower(gsub("([A-Z])", "_\\1", c(labels, numbers), perl = TRUE))
   frame
 }
 

@@ -8,9 +8,10 @@
 \usage{
 gateway(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9, crl_file = NULL)
 cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv",
-  sites = NULL)
+  sites = NULL, new_since = NULL)
 count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
-  breakdown = FALSE, sites = NULL, by_site = FALSE)
+  breakdown = FALSE, sites = NULL, by_site = FALSE, new_since = NULL,
+  coverage = FALSE)
 }
 \arguments{
   \item{url}{The address of any gateway, or those of several, which are tried in order.}
@@ -27,13 +28,16 @@ count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
   \item{format}{\code{"csv"}, or \code{"omop"} for OMOP's cohort table.}
   \item{sites}{The names of the only sites whose events count. It needs the role \code{sites}.}
   \item{by_site}{Whether to count the members at each site too. It needs that role as well.}
+  \item{new_since}{The id of a snapshot whose members are left out.}
+  \item{coverage}{Whether to give each code's patients and steady months at each site. It needs the role \code{sites}.}
   \item{breakdown}{Whether to count by sex, age band and year too.}
 }
 \value{
 \code{cohort} gives one row for each member, or for each period if the cohort has exits. The attribute \code{record}
 says how it was made, and \code{attr(frame, "snapshot")$id} gives it again.
 
-\code{count_cohort} gives a list of \code{count}, \code{blurred}, the data frames \code{attrition}, \code{breakdown} and \code{by_site},
+\code{count_cohort} gives a list of \code{count}, \code{blurred}, the data frames \code{attrition}, \code{breakdown}, \code{by_site}, \code{coverage},
+\code{reports}, \code{incidence} and \code{curves}, and \code{left},
 \code{person_years}, \code{periods}, \code{open_periods}, \code{snapshot}, \code{reading}, \code{notes}, \code{unmatched} and \code{unmatched_tags}. A blurred "fewer than 11" is \code{NA}.
 }
 \section{Conditions}{

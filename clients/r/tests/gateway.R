@@ -2,6 +2,8 @@
 library(halvern)
 
 bleeds <- '"drug" THEN WITHIN 30 DAYS "bleed"'
+study <- 'BY DAY; ("drug" AND "bleed" FROM 0 DAYS TO 31 DAYS AFTER IT) LASTING UNTIL 9 DAYS AFTER IT;
+  REPORT "bleed" ON OR AFTER IT CALLED "Later"; REPORT TIME TO "drug" CALLED "Drug";'
 rows <- function(frame) sort(do.call(paste, frame), method = "radix")
 caught <- function(call) tryCatch(call, condition = identity)
 
@@ -11,6 +13,7 @@ all_sites_up <- function(network) {
   empty <- suppressWarnings(cohort(network, '"typo"'))
   counts <- count_cohort(network, bleeds)
   blurred <- suppressWarnings(count_cohort(gateway(network$url, Sys.getenv("HALVERN_COUNTS_TOKEN")), bleeds))
+  reported <- count_cohort(network, study)
   refused <- caught(cohort(network, "nameless", wait = 3600))
   stopifnot(
     identical(rows(frame), expected),
@@ -24,6 +27,14 @@ all_sites_up <- function(network) {
     identical(counts$count, 2), !counts$blurred, identical(counts$attrition$count, c(3, 2)),
     identical(rows(count_cohort(network, bleeds, by_site = TRUE)$by_site), c("a 2", "b 2")),
     identical(cohort(network, '"*" SINCE "2024-04-01"', sites = "b")$patient, "9"),
+    identical(count_cohort(network, bleeds, new_since = counts$snapshot)[c("count", "left")], list(count = 0, left = 0)),
+    nrow(cohort(network, bleeds, new_since = counts$snapshot)) == 0,
+    identical(
+      rows(suppressWarnings(count_cohort(network, '"typo"', coverage = TRUE))$coverage),
+      c("typo a NA NA 0", "typo b NA NA 0")
+    ),
+    identical(rows(reported$reports), "Later 2"), identical(reported$incidence$person_years, 0),
+    identical(rows(reported$curves[c("name", "day", "at_risk", "survival")]), "Drug 0 2 0"), nrow(counts$curves) == 0,
     blurred$blurred, blurred$count %in% c(NA, 15),
     identical(refused$code, "bad_input"), grepl("line 1, column 1: .*DEFINE", conditionMessage(refused)),
     !grepl(network$token, utils::capture.output(print(network)), fixed = TRUE)

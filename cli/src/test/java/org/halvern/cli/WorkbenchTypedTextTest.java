@@ -3,8 +3,11 @@ package org.halvern.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.Browser.eventually;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.openqa.selenium.Keys;
@@ -33,6 +36,8 @@ class WorkbenchTypedTextTest extends WorkbenchFixture {
     browser.openInANewTab(page, newToken("colleague", "members"));
     browser.resize(375, 700);
     browser.sees("#definitions", "bleeds@1", "drug@1");
+    // On a phone, the reading moves the list down when it comes.
+    browser.sees("#reading", "Patients who have");
     browser.click("drug@1");
     browser.sees("#definition-text", "RXNORM:1");
     browser.click("Build on it");
@@ -49,6 +54,47 @@ class WorkbenchTypedTextTest extends WorkbenchFixture {
     browser.sees(".count", "15");
     browser.sees("#reading", "drug@1, bleeds@1");
     assertThat(browser.text("#unknown-codes")).isEmpty();
+  }
+
+  @Test
+  void anEarlierResultShowsWhoIsNewSinceAndACodeItsCoverage() throws IOException {
+    load("a", "old,SINCE:1,2024-01-01,,\n");
+    browser.all("#with-coverage").getFirst().click();
+    browser.run("\"SINCE:1\"");
+    browser.sees("#breakdown", "2024-01 to 2024-01");
+    load("b", "new,SINCE:1,2024-02-01,,\nnewer,SINCE:1,2024-02-01,,\n");
+
+    browser.openInANewTab(browser.driver.getCurrentUrl(), newToken("later", "members"));
+    browser.sees(".complete", "Who is new since?");
+    browser.click("Who is new since?");
+    browser.sees(".headline", "2", "new patients");
+    browser.openInANewTab(browser.driver.getCurrentUrl(), newToken("latest", "members"));
+    browser.sees(".change", "0 left the cohort");
+    browser.click("Show the whole cohort");
+    browser.sees(".count", "3");
+  }
+
+  @Test
+  void reportsAreDrawnAndSavedWithTheirNamesAsText() throws IOException {
+    load("a", "ill,TRIAL:drug,2024-01-01,,\nwell,TRIAL:drug,2024-01-01,,\n");
+    load("b", "ill,TRIAL:harm,2024-01-11,,\n");
+    browser.run(
+        "BY DAY; \"TRIAL:drug\" LASTING UNTIL 30 DAYS AFTER IT; REPORT \"TRIAL:harm\" EVER AFTER IT CALLED \"=1+1\"; REPORT TIME TO \"TRIAL:harm\" CALLED \"<b>harm\";");
+    browser.sees("#reports table", "50.0%");
+    browser.sees("#reports svg", "Free of <b>harm: 50.0% after day 30");
+    browser.photograph("reports");
+    assertThat(saved("Save the table", "reports-.*(?<!curve-2)\\.csv"))
+        .contains("\" =1+1\",2,1,,false");
+    assertThat(saved("Save its numbers", ".*curve-2\\.csv")).contains("\"<b>harm\",10,2,1,0,0.5");
+    assertThat(saved("Save the picture", ".*\\.svg")).contains("&lt;b&gt;harm", "At risk");
+  }
+
+  private String saved(String button, String name) throws IOException {
+    Supplier<File[]> files =
+        () -> Objects.requireNonNull(downloads.toFile().listFiles((_, each) -> each.matches(name)));
+    browser.click(button);
+    eventually(() -> assertThat(files.get()).singleElement().matches(file -> file.length() > 0));
+    return Files.readString(files.get()[0].toPath());
   }
 
   @Test

@@ -49,6 +49,12 @@ final class AnswerText {
     if (body.has("breakdown")) {
       printBreakdown(body.path("breakdown"), out);
     }
+    if (body.has("reports")) {
+      ReportText.print(answer, out);
+    }
+    if (body.has("coverage")) {
+      printCoverage(body.path("coverage"), out);
+    }
     out.println("Snapshot: " + answer.snapshotId());
     if (answer.stats().has("rounds")) {
       out.printf(
@@ -69,6 +75,9 @@ final class AnswerText {
     switch (answer) {
       case Answer.Complete complete -> out.println(patients(complete, "count"));
       case Answer.Incomplete incomplete -> printIncomplete(incomplete, out);
+    }
+    if (answer.body().has("left")) {
+      out.println("They are new. No longer in the cohort: " + patients(answer, "left"));
     }
     if (answer.isBlurred()) {
       out.println("Counts are blurred for this token, by up to 12 either way. Bounds still hold.");
@@ -147,6 +156,19 @@ final class AnswerText {
           breakdown.path("personYears").asDouble(),
           counted(breakdown.path("periods").asLong() - open, "period"),
           open == 0 ? "" : ", besides " + counted(open, "period") + " with no end");
+    }
+  }
+
+  private static void printCoverage(JsonNode rows, PrintWriter out) {
+    out.println("Patients, and the first and last steady month:");
+    for (JsonNode row : rows) {
+      out.printf(
+          "%14s  %-7s  %-7s  %s at %s%n",
+          shownCount(row.path("patients")),
+          row.path("from").asText("-"),
+          row.path("to").asText("-"),
+          printable(row.path("code").asText()),
+          row.path("site").asText());
     }
   }
 

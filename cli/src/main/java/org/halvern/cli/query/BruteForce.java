@@ -22,6 +22,7 @@ import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.model.Event;
 import org.halvern.reference.Reference;
+import org.halvern.reference.ReportSums;
 
 /**
  * Runs the reference over more events than fit in memory. They are dealt by patient into private
@@ -33,10 +34,15 @@ final class BruteForce implements EventSink, AutoCloseable {
   private record Pile(Path file, OutputStream out, EventStreamWriter events) {}
 
   private final Reference reference;
+  private final ReportSums reports;
   private final Path folder = Files.createTempDirectory("halvern-verify");
   private final List<Pile> piles = new ArrayList<>();
 
-  BruteForce(Reference reference) throws IOException {
+  /**
+   * @param reports is given each member
+   */
+  BruteForce(Reference reference, ReportSums reports) throws IOException {
+    this.reports = reports;
     this.reference = reference;
     folder.toFile().deleteOnExit(); // For Ctrl-C.
     for (int i = 0; i < PILES; i++) {
@@ -79,6 +85,7 @@ final class BruteForce implements EventSink, AutoCloseable {
       throw new UncheckedIOException(e);
     }
     timelines.values().removeIf(timeline -> !reference.isMember(timeline));
+    timelines.values().forEach(timeline -> reference.report(timeline, reports));
     progress.add(1);
     return List.copyOf(timelines.keySet());
   }

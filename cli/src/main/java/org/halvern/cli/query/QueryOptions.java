@@ -34,12 +34,26 @@ final class QueryOptions {
   @Option(names = "--by-site", description = "Adds the members at each site. Needs the role sites.")
   private boolean bySite;
 
+  @Option(
+      names = "--new-since",
+      paramLabel = "ID",
+      description = "Keeps the members who were none on this snapshot, and counts those who left.")
+  private @Nullable String newSince;
+
+  @Option(
+      names = "--coverage",
+      description =
+          "Adds each code's patients and steady months at each site. Needs the role sites.")
+  private boolean coverage;
+
   QueryRequest request(QueryText.Asked asked) {
     if (timeoutMillis <= 0) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "--timeout-ms must be at least 1");
     }
     QueryRequest request =
         asked.request().atSnapshot(snapshot).withTimeout(Duration.ofMillis(timeoutMillis));
+    request = newSince == null ? request : request.newSince(newSince);
+    request = coverage ? request.withCoverage() : request;
     request = sites.applyTo(bySite ? request.withCountsBySite() : request);
     return wait == null ? request : request.withWait(Durations.parse("--wait", wait));
   }

@@ -17,6 +17,8 @@ import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
+import org.halvern.client.QueryRequest;
+import org.halvern.client.ReportResult;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
@@ -26,6 +28,7 @@ import org.halvern.language.SavedTexts;
 import org.halvern.model.Refusal;
 import org.halvern.model.Vocabulary;
 import org.halvern.reference.Reference;
+import org.halvern.reference.ReportSums;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,19 +54,28 @@ public final class VerifyCommand extends HalvernCommand {
       description = "Checks on this earlier snapshot, not on the newest.")
   private @Nullable String snapshot;
 
+  @Option(
+      names = "--new-since",
+      paramLabel = "ID",
+      description = "Checks the members who were none on this snapshot, and how many left.")
+  private @Nullable String newSince;
+
   private final LongAdder exportedEvents = new LongAdder();
 
   @Override
   public Integer call() throws IOException {
     QueryText.Asked asked = queryText.read();
     try (HalvernClient client = cluster.client()) {
-      Answer answer =
-          client.query(sites.applyTo(asked.request()).withMembers().atSnapshot(snapshot));
+      QueryRequest request = sites.applyTo(asked.request()).withMembers().atSnapshot(snapshot);
+      Answer answer = client.query(newSince == null ? request : request.newSince(newSince));
       if (!(answer instanceof Answer.Complete complete)) {
         AnswerText.printCount(answer, out());
         return ExitCode.INCOMPLETE;
       }
-      Set<String> expected = bruteForce(client, parse(client, asked, answer), answer);
+      Set<String> earlier = newSince == null ? Set.of() : membersOn(newSince, client, asked);
+      var reports = new ReportSums();
+      Set<String> all = bruteForce(client, parse(client, asked, answer), answer, reports);
+      Set<String> expected = Sets.difference(all, earlier);
       out().println("Snapshot:    " + answer.snapshotId());
       out().println("Cluster:     " + counted(complete.count(), "patient"));
       out()
@@ -71,12 +83,50 @@ public final class VerifyCommand extends HalvernCommand {
               "Brute force: %s, from %s%n",
               counted(expected.size(), "patient"), counted(exportedEvents.sum(), "event"));
       List<String> differences = differences(complete.count(), complete.members(), expected);
-      out().println(differences.isEmpty() ? "The members are the same." : "THE ANSWERS DIFFER.");
+      int left = Sets.difference(earlier, all).size();
+      if (newSince != null && left != complete.left()) {
+        differences.add(
+            "The cluster says that %d left, and brute force %d.".formatted(complete.left(), left));
+      }
+      reports
+          .differingFrom(sumsOf(complete.reports()))
+          .forEach(
+              name ->
+                  differences.add(
+                      "Brute force gives other numbers in the report " + printable(name)));
+      String same =
+          complete.reports().isEmpty()
+              ? "The members are the same."
+              : "The members and reports are the same.";
+      out().println(differences.isEmpty() ? same : "THE ANSWERS DIFFER.");
       differences.forEach(out()::println);
       return differences.isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
     } catch (Refusal refusal) {
       throw asked.explained(refusal);
     }
+  }
+
+  private Set<String> membersOn(String id, HalvernClient client, QueryText.Asked asked)
+      throws IOException {
+    // Any query describes the snapshot.
+    Answer described = client.query(QueryRequest.of("\"PERSON:death\"").atSnapshot(id));
+    return bruteForce(client, parse(client, asked, described), described, new ReportSums());
+  }
+
+  private static ReportSums sumsOf(List<ReportResult> results) {
+    var sums = new ReportSums();
+    for (ReportResult result : results) {
+      switch (result) {
+        case ReportResult.Row row -> sums.addMembers(row.name(), row.count().orElseThrow());
+        case ReportResult.TimeTo time -> {
+          for (ReportResult.Day day : time.curve()) {
+            sums.addFollowUps(time.name(), day.day(), true, day.events());
+            sums.addFollowUps(time.name(), day.day(), false, day.censored());
+          }
+        }
+      }
+    }
+    return sums;
   }
 
   /** A line for each way in which the cluster's count and members are not the expected cohort. */
@@ -124,9 +174,10 @@ public final class VerifyCommand extends HalvernCommand {
     return version == 0 ? query : query.expand(NetworkVocabulary.fetch(client, version));
   }
 
-  private Set<String> bruteForce(HalvernClient client, ParsedQuery query, Answer answer)
+  private Set<String> bruteForce(
+      HalvernClient client, ParsedQuery query, Answer answer, ReportSums reports)
       throws IOException {
-    try (var bruteForce = new BruteForce(new Reference(query.query()))) {
+    try (var bruteForce = new BruteForce(new Reference(query.query()), reports)) {
       try (var progress = ProgressDisplay.of(err(), "Reading events", ProgressDisplay.UNKNOWN)) {
         List.copyOf(answer.versions().keySet()).parallelStream()
             .filter(sites::includes)

@@ -29,6 +29,21 @@ public sealed interface Answer {
       return counts.buildOrThrow();
     }
 
+    /** In the query's order. */
+    public List<ReportResult> reports() {
+      return body.path("reports").valueStream().map(ReportResult::of).toList();
+    }
+
+    /** How many have left the cohort. The request must have had {@link QueryRequest#newSince}. */
+    public long left() {
+      return exact(body, "left");
+    }
+
+    /** The request must have asked for it. */
+    public List<CodeAtSite> coverage() {
+      return body.required("coverage").valueStream().map(CodeAtSite::of).toList();
+    }
+
     /** In no set order. The request must have asked for them. */
     public List<String> members() {
       return PackedJson.textsOf(body.required("members"));

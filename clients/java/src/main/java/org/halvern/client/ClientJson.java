@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.Field;
 import org.halvern.model.Bound;
@@ -27,6 +28,11 @@ final class ClientJson {
 
   static List<String> strings(JsonNode array) {
     return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Empty for the words that stand for a low count. */
+  static OptionalLong count(JsonNode count) {
+    return count.isNumber() ? OptionalLong.of(count.asLong()) : OptionalLong.empty();
   }
 
   /** The body of a write. */

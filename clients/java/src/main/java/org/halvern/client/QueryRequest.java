@@ -45,6 +45,16 @@ public final class QueryRequest {
     return id == null ? this : with("snapshot", id);
   }
 
+  /** Keeps only the members who were none on the snapshot with this id. */
+  public QueryRequest newSince(String snapshotId) {
+    return with("newSince", snapshotId);
+  }
+
+  /** Asks for each code's patients and steady months at each site. It needs the role sites. */
+  public QueryRequest withCoverage() {
+    return with("coverage", true);
+  }
+
   public QueryRequest withTimeout(Duration timeout) {
     return with("timeoutMs", timeout.toMillis());
   }

@@ -20,8 +20,10 @@ import org.halvern.language.grammar.QueryParser.OperandContext;
 import org.halvern.language.grammar.QueryParser.QueryContext;
 import org.halvern.model.AsWritten;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
+import org.halvern.model.query.Query;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 import org.halvern.model.query.TimeScale;
@@ -37,6 +39,7 @@ final class Analyzer {
   private final QueryContext query;
   private final Filters filters;
   private final AsOf asOf;
+  private List<CohortReport> reports = List.of();
   private final Attrition attrition;
   private final Shared shared;
 
@@ -74,7 +77,12 @@ final class Analyzer {
       Origins origins,
       SavedTexts saved,
       AsOf asOf,
+      List<CohortReport> reports,
       boolean readsDate) {
+    Cohort allThatIsRead() {
+      return new Query(cohort(), scale, asOf.day(), reports).allThatIsRead();
+    }
+
     boolean byDay() {
       return scale == TimeScale.BY_DAY;
     }
@@ -104,6 +112,7 @@ final class Analyzer {
         shared.origins(),
         saved,
         whole.asOf,
+        whole.reports,
         date.wasRead());
   }
 
@@ -111,6 +120,7 @@ final class Analyzer {
   private Analyzer analyze() {
     AtomContext first = query.cohort().operand().atom();
     if (query.getStart().getType() == QueryParser.SAVED
+        && query.report().isEmpty()
         && first.getStop().equals(query.cohort().getStop())) {
       return analyzeSaved(first.getStop(), attrition);
     }
@@ -123,7 +133,8 @@ final class Analyzer {
         origins.name(events.selector(), name.getText());
       }
     }
-    chain(query.cohort(), attrition);
+    Meaning cohort = chain(query.cohort(), attrition);
+    reports = new ReportClauses(this, filters).of(query.report(), cohort);
     return this;
   }
 
@@ -148,8 +159,14 @@ final class Analyzer {
     Included included = shared.included().get(id);
     if (included == null) {
       Attrition rows = attrition.another();
-      String headers = analyzeSaved(reference, rows).headers();
-      included = new Included(rows.end(), headers);
+      Analyzer definition = analyzeSaved(reference, rows);
+      if (!definition.reports.isEmpty()) {
+        throw QueryTokens.error(
+            reference,
+            "%s has reports, so it can only be the whole query. Save its cohort under another name, without them."
+                .formatted(id));
+      }
+      included = new Included(rows.end(), definition.headers());
       shared.included().put(id, included);
       if (included.meaning() instanceof Events events) {
         origins.nameSaved(events.selector(), reference);
@@ -403,7 +420,7 @@ final class Analyzer {
       return completion(atom.atom());
     }
     if (atom.TODAY() != null) {
-      Selector today = new Selector.Today(asOf.today(shared.date(), atom.getStart()));
+      Selector today = new Selector.Today(today(atom.getStart()));
       return new Matches(new Pattern.Each(today), false, null, Size.STEP);
     }
     if (atom.QUOTED() != null && atom.SAVED() == null) {
@@ -450,6 +467,10 @@ final class Analyzer {
 
   Events selector(OperandContext operand, String role) {
     return roles.selector(operand(operand), operand, role);
+  }
+
+  long today(Token word) {
+    return asOf.today(shared.date(), word);
   }
 
   Matches step(OperandContext operand, String role) {

@@ -21,13 +21,15 @@ import org.halvern.model.query.Selectors;
  * @param selectors the codes of each selector, before its filters
  * @param missed the codes of which an event that is lacking can add a member, or lengthen a period
  * @param readsAbsence whether it has a negation or a LAST
+ * @param asOf see {@link org.halvern.model.query.Query#asOf}
  */
 public record CodeUses(
     List<List<Code>> selectors,
     List<Code> missed,
     boolean readsAbsence,
     boolean readsAge,
-    boolean comparesTimes) {
+    boolean comparesTimes,
+    long asOf) {
   /** A huge query is not searched to its end. */
   private static final int MOST_CODES = 20_000;
 
@@ -45,7 +47,7 @@ public record CodeUses(
   /**
    * @param readings what each code of the cohort, as written, stands for
    */
-  static CodeUses of(Cohort written, IdentityHashMap<Selector, Selector> readings) {
+  static CodeUses of(Cohort written, IdentityHashMap<Selector, Selector> readings, long asOf) {
     var sensitivity = new Sensitivity(written);
     var bare = new BareCodes();
     Set<Selector> missed = Sets.newIdentityHashSet();
@@ -84,7 +86,8 @@ public record CodeUses(
         List.copyOf(missedCodes.values()),
         sensitivity.toAbsence(),
         sensitivity.toBirths(),
-        sensitivity.toTimes());
+        sensitivity.toTimes(),
+        asOf);
   }
 
   private static String nameOf(Selector part) {

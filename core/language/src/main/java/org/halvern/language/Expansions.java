@@ -64,7 +64,7 @@ final class Expansions {
     Expansions expansions = new Expansions(query.origins(), vocabulary, query.rules());
     var sets = new WrittenSets(null, query.rules());
     Set<Selector> seen = Sets.newIdentityHashSet();
-    List<Selector> roots = Selectors.of(query.cohort());
+    List<Selector> roots = Selectors.of(query.allThatIsRead());
     if (query.asWritten()) {
       expansions.addEachSetOnce(roots, sets, seen);
     } else {

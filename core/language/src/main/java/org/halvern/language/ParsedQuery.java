@@ -2,7 +2,6 @@ package org.halvern.language;
 
 import com.google.common.base.Suppliers;
 import java.time.LocalDate;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import org.halvern.language.Analyzer.Analysis;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -26,6 +26,7 @@ public final class ParsedQuery {
   private final String text;
   private final Analysis analysis;
   private final List<Stage> stages;
+  private final List<CohortReport> reports;
   private final Map<String, Selector> writtenCodes = new LinkedHashMap<>();
   private final Set<String> tagValues = new LinkedHashSet<>();
   private final IdentityHashMap<Selector, Selector> readings = new IdentityHashMap<>();
@@ -54,7 +55,11 @@ public final class ParsedQuery {
         analysis.stages().stream()
             .map(s -> new Stage(s.label(), Selectors.rewrite(s.cohort(), flattener::flatten)))
             .toList();
-    List<Selector> parts = Selectors.partsOf(analysis.cohort());
+    this.reports =
+        analysis.reports().stream()
+            .map(each -> Selectors.rewrite(each, flattener::flatten))
+            .toList();
+    List<Selector> parts = Selectors.partsOf(analysis.allThatIsRead());
     this.usesVocabulary = parts.stream().anyMatch(Selector.Under.class::isInstance);
     this.namedSites =
         parts.stream().filter(Selector.At.class::isInstance).map(Selector.At.class::cast).toList();
@@ -66,7 +71,7 @@ public final class ParsedQuery {
         Suppliers.memoize(
             () ->
                 new DataChecks(
-                    query(),
+                    query().with(query().allThatIsRead()),
                     writtenCodes,
                     flattener.tags().holders(),
                     flattener.askedOfTables(),
@@ -106,7 +111,7 @@ public final class ParsedQuery {
 
   /** Each code, prefix and UNDER as written, with the stored codes that it stands for. */
   public Map<String, Selector> writtenCodes() {
-    return Collections.unmodifiableMap(writtenCodes);
+    return WrittenCodes.of(Selectors.partsOf(analysis.allThatIsRead()), readings);
   }
 
   /** What is written like a code, but is only ever compared with a tag. */
@@ -139,7 +144,7 @@ public final class ParsedQuery {
 
   /** It holds {@link Selector.Under} until {@link #expand} has been called. */
   public Query query() {
-    return new Query(stages.getLast().cohort(), analysis.scale(), analysis.asOf().day());
+    return new Query(stages.getLast().cohort(), analysis.scale(), analysis.asOf().day(), reports);
   }
 
   /** The query in plain words, with every boundary and what happens on a tie. */
@@ -203,6 +208,6 @@ public final class ParsedQuery {
 
   /** Of a query that is expanded, or needs no vocabulary. */
   public CodeUses codeUses() {
-    return CodeUses.of(analysis.cohort(), readings);
+    return CodeUses.of(analysis.allThatIsRead(), readings, analysis.asOf().day());
   }
 }

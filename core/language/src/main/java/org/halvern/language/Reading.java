@@ -7,11 +7,13 @@ import java.util.Set;
 import org.halvern.language.Analyzer.Analysis;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 import org.halvern.model.query.TimeScale;
 
 /**
@@ -23,6 +25,8 @@ final class Reading {
   enum Note {
     ANY_CHOICE("Any choice of events counts, and other events may lie between the steps."),
     EDGE("First and last are taken over the patient's whole history, before any guard applies."),
+    FOLLOW_UP(
+        "An outcome counts from the day of entry through the last day. Death ends follow-up only if an exit says so. Those whose follow-up ends on a day are at risk on it."),
     TODAY("Every patient with any event has a today, the dead included."),
     TODAYS_TIME("Today is a date alone, which counts as 00:00 UTC."),
     COUNT("Events at the same %s count as one."),
@@ -75,6 +79,7 @@ final class Reading {
   static String of(Analysis analysis) {
     Reading reading = new Reading(analysis);
     reading.cohort(analysis.cohort(), 0, "Patients who have ");
+    analysis.reports().forEach(report -> reading.report(report, analysis.cohort()));
     if (reading.selectors.comparedValues()) {
       reading.notes.add(Note.VALUE);
     }
@@ -99,6 +104,30 @@ final class Reading {
       reading.add(0, "Saved definitions are written out above: " + String.join(", ", saved) + ".");
     }
     return String.join("\n", reading.lines);
+  }
+
+  private void report(CohortReport report, Cohort cohort) {
+    String lead = "The report " + Selectors.quote(report.name());
+    switch (report) {
+      case CohortReport.Row row -> {
+        add(
+            0,
+            lead
+                + " counts the members who have this, where \"it\" is "
+                + (cohort.periods().isPresent()
+                    ? "the start of their first period:"
+                    : "their index:"));
+        GuardWords.of(row.guard(), times).sentence().addTo(this, 1, "- ");
+      }
+      case CohortReport.TimeTo time -> {
+        notes.add(Note.FOLLOW_UP);
+        add(
+            0,
+            "%s follows each member through their first period, and not past today (%s), until the first of:"
+                .formatted(lead, AsOf.inWords(time.today())));
+        pattern(time.outcome(), 1, "- ");
+      }
+    }
   }
 
   private void cohort(Cohort cohort, int depth, String lead) {

@@ -107,6 +107,9 @@ final class SyntaxErrors extends BaseErrorListener {
                 .formatted(shown(), shown())
             : expected("a name after DEFINE", "Write it without quotes: DEFINE statin = ...;");
       }
+      if (is(QueryParser.REPORT)) {
+        return "REPORT cannot stand here. End the cohort with ; and write the reports after it.";
+      }
       if (is(QueryParser.AS_OF)) {
         return "AS OF cannot stand here. Write it once, after any BY DAY; and before any DEFINE.";
       }
@@ -173,6 +176,8 @@ final class SyntaxErrors extends BaseErrorListener {
         case QueryParser.ComparisonContext _
             when is(QUOTED) && phrase.getParent().getStart().getType() == QueryParser.WHERE ->
             "WHERE compares with a number. For a text, write WITH \"key=value\".";
+        case QueryParser.ReportContext _ ->
+            "Write one guard, as in REPORT AGE >= 65 CALLED \"Older\"; or one outcome, as in REPORT TIME TO (a OR b) CALLED \"Bleed\";";
         case QueryParser.AsOfContext _ -> "Write AS OF \"2024-06-30\"; or AS OF TODAY;";
         case QueryParser.ConversionContext _ ->
             "Write CONVERTING \"umol/L\" TO \"mg/dL\" TIMES 0.0113, and perhaps PLUS a number.";

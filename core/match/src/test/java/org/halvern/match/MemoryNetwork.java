@@ -22,6 +22,7 @@ import org.halvern.language.Stage;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
 import org.halvern.match.merge.Merge;
+import org.halvern.match.merge.NewMembers;
 import org.halvern.match.merge.Part;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.plan.Planner;
@@ -37,6 +38,7 @@ import org.halvern.model.Event;
 import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
 import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Cohort;
 import org.halvern.testkit.MemorySites;
@@ -125,19 +127,31 @@ public final class MemoryNetwork {
   }
 
   public Findings run(PreparedPlan plan, Set<String> missing) {
-    Merge merge =
-        new Merge(
-            plan,
-            stored.snapshot(),
-            stored.directory(),
-            this::ask,
-            this::runShuffled,
-            chooser,
-            () -> 0);
+    Merge merge = merge(plan, stored.snapshot());
     return Findings.sum(
         RANGES.stream()
             .map(range -> merge.run(new Part(range, range + 2, missing, true, 7)))
             .toList());
+  }
+
+  /** Those who are new since an earlier state, which had only the sites whose names start so. */
+  public Findings runSince(
+      String earlier, PreparedPlan then, PreparedPlan now, Set<String> missing) {
+    Snapshot all = stored.snapshot();
+    return Findings.sum(
+        RANGES.stream()
+            .map(
+                range ->
+                    NewMembers.of(
+                        merge(then, all.only(site -> site.startsWith(earlier))),
+                        merge(now, all.only(site -> !site.startsWith(earlier))),
+                        new Part(range, range + 2, missing, true, 7)))
+            .toList());
+  }
+
+  private Merge merge(PreparedPlan plan, Snapshot snapshot) {
+    return new Merge(
+        plan, snapshot, stored.directory(), this::ask, this::runShuffled, chooser, () -> 0);
   }
 
   public static SortedMap<String, Member> members(Findings findings) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.halvern.gateway.notes.NetworkTrends;
 import org.halvern.gateway.notes.TotalsNotes;
 import org.halvern.language.DataChecks;
+import org.halvern.model.Months;
 import org.halvern.model.query.Census;
-import org.halvern.node.summaries.Trends;
 
 /**
  * Gathers an answer's notes: from the sites' replies, from their totals, and from its definition.
@@ -27,7 +27,7 @@ final class AnswerNotes {
             ? request.timeout().minusMillis(answer.timing().totalMillis())
             : Duration.ZERO;
     NetworkTrends trends = asker.totals().trendsFor(answer.snapshot(), left);
-    Map<String, Integer> told = Maps.transformValues(checks.laggingSites(census), Trends::monthOf);
+    Map<String, Integer> told = Maps.transformValues(checks.laggingSites(census), Months::of);
     notes.addAll(
         new TotalsNotes(
                 trends,

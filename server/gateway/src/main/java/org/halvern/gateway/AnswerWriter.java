@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.language.Stage;
@@ -27,10 +28,19 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   void summary() throws IOException {
     json.writeStringField("status", "complete");
     count("count", disclosure().count(new Tallies(answer).cohort()));
+    if (request.time().newSince().isPresent()) {
+      count("left", disclosure().count(new Tallies(answer).left()));
+    }
     strings("unmatchedCodes", answer.query().dataChecks().unmatchedCodes(answer.census()));
     strings("unmatchedTags", answer.query().dataChecks().unmatchedTags(answer.census()));
     if (request.attrition()) {
       attrition();
+    }
+    if (!answer.query().query().reports().isEmpty()) {
+      new ReportsWriter(answer, disclosure(), json).write();
+    }
+    if (request.time().coverage()) {
+      Coverage.write(answer, disclosure(), json);
     }
     if (request.sites().bySite()) {
       SiteChoice.writeRows(answer, disclosure(), json);
@@ -87,7 +97,11 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
       json.writeBooleanField("smallCountsHidden", true);
     }
     strings("notes", notes);
-    json.writeStringField("reading", answer.query().reading() + request.sites().reading());
+    json.writeStringField(
+        "reading", answer.query().reading() + request.sites().reading() + request.time().reading());
+    if (request.time().newSince().isPresent()) {
+      json.writeStringField("newSince", request.time().newSince().get());
+    }
     if (!request.sites().names().isEmpty()) {
       strings("sites", request.sites().names());
     }
@@ -133,7 +147,11 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
 
   private void attrition() throws IOException {
     List<Object> counts = disclosure().stages(new Tallies(answer).stages());
-    List<String> labels = answer.query().stages().stream().map(Stage::label).toList();
+    List<String> labels =
+        Stream.concat(
+                answer.query().stages().stream().map(Stage::label),
+                request.time().newSince().map("New since "::concat).stream())
+            .toList();
     json.writeArrayFieldStart("attrition");
     for (int stage = 0; stage < counts.size(); stage++) {
       String label = labels.get(stage);

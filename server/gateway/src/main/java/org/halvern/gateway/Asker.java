@@ -22,6 +22,7 @@ import org.halvern.match.plan.Planner;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.query.Census;
 import org.halvern.model.query.Threshold;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
@@ -81,20 +82,41 @@ final class Asker {
   Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
     int rows =
         (request.attrition() ? query.stages().size() : 0)
-            + (request.sites().bySite() ? snapshot.sites().size() : 0);
+            + (request.sites().bySite() ? snapshot.sites().size() : 0)
+            + request.time().rows(query, snapshot)
+            + ReportsWriter.rows(query.query().reports());
     int weight = Math.max(1, Math.ceilDiv(rows, ROWS_PER_QUERY));
     UnaryOperator<Plan> adapt = adapter(request, weight, snapshot, deadline);
-    CompletableFuture<Question> planned = new CompletableFuture<>();
-    Runnable planning =
+    return planned(
         () ->
-            planned.complete(
-                Question.of(
-                    query,
-                    request.members(),
-                    request.attrition(),
-                    output,
-                    totals.latest()::eventsPerPatient,
-                    plan -> adapt.apply(request.sites().bySite() ? plan.bySite() : plan)));
+            Question.of(
+                query,
+                request.members(),
+                request.attrition(),
+                output,
+                totals.latest()::eventsPerPatient,
+                plan -> adapt.apply(withTables(plan, query, request))),
+        deadline);
+  }
+
+  /** For the count alone, on the snapshot of {@code newSince}. The request has been paid for. */
+  Question planEarlier(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
+    UnaryOperator<Plan> adapt = adapter(request, 0, snapshot, deadline);
+    return planned(
+        () ->
+            Question.of(
+                query, false, false, Planner.Output.NONE, totals.latest()::eventsPerPatient, adapt),
+        deadline);
+  }
+
+  private static Plan withTables(Plan plan, ParsedQuery query, QueryBody request) {
+    Plan bySite = request.sites().bySite() ? plan.bySite() : plan;
+    return request.time().coverage() ? Coverage.addedTo(bySite, query) : bySite;
+  }
+
+  private static Question planned(Supplier<Question> plan, Deadline deadline) {
+    CompletableFuture<Question> planned = new CompletableFuture<>();
+    Runnable planning = () -> planned.complete(plan.get());
     Future<?> task = PLANNERS.submit(() -> Cancellation.run(planned::isCancelled, planning));
     try {
       deadline.await(task, "this gateway could not plan the query in time; try again");
@@ -121,7 +143,11 @@ final class Asker {
       long question =
           Hashing.sha256()
               .hashUnencodedChars(
-                  snapshot.id() + snapshot.sites().keySet() + request.options() + request.text())
+                  snapshot.id()
+                      + snapshot.sites().keySet()
+                      + request.options()
+                      + request.time().newSince().orElse("")
+                      + request.text())
               .asLong();
       BlurKeys.Grant grant =
           BlurKeys.await(keys.spendQuery(principal.name(), question, weight), deadline);
@@ -192,8 +218,18 @@ final class Asker {
 
   /** Refuses a comparison or a count that the stored data make unsound. */
   QueryResult checked(QueryResult answer) {
-    answer.query().dataChecks().checkUnits(answer.census(), answer.isComplete());
-    answer.query().dataChecks().checkConcepts(answer.census());
+    check(answer.query(), answer.census(), answer);
+    if (answer.question().earlier() instanceof Question.Earlier(String _, Question earlier)) {
+      check(
+          earlier.query(),
+          answer.findings().census(earlier.plan().plan.probes(), /* ofEarlier= */ true),
+          answer);
+    }
     return answer;
+  }
+
+  private static void check(ParsedQuery query, Census census, QueryResult answer) {
+    query.dataChecks().checkUnits(census, answer.isComplete());
+    query.dataChecks().checkConcepts(census);
   }
 }

@@ -33,6 +33,8 @@ record CohortExport(QueryBody query, CohortTable table) {
           "breakdown",
           "sites",
           "bySite",
+          "newSince",
+          "coverage",
           "format",
           "cohortId",
           "snapshot",

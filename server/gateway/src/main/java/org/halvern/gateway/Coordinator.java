@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +40,7 @@ import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one query from its text to its answer: parse, get a snapshot, plan, queue, run. */
 record Coordinator(
@@ -87,13 +89,36 @@ record Coordinator(
     SavedTexts saved = written == null ? SavedTexts.NONE : written.saved();
     Attempt attempt = begin(request, saved, asker, startNanos);
     Snapshot snapshot = attempt.found.snapshot();
+    ParsedQuery query = readOn(attempt, written, memory);
+    request.sites().check(query, attempt.whole);
+    Question question = asker.plan(query, request, snapshot, deadline);
+    if (attempt.earlier != null) {
+      Question earlier =
+          asker.planEarlier(readOn(attempt.earlier, written, memory), request, snapshot, deadline);
+      question = question.since(new Question.Earlier(attempt.earlier.whole.id(), earlier));
+    }
+    // Only now that the query is paid for, or a token could draw until it got little.
+    memory.charge(asker.ballastBytes());
+    return finish(attempt, question, memory, abandoned);
+  }
 
+  /**
+   * The query as the attempt's snapshot reads it, expanded. An ATLAS definition is not written yet.
+   */
+  private ParsedQuery readOn(
+      Attempt attempt, @Nullable ParsedQuery written, MemoryBudget.Account memory) {
+    Snapshot snapshot = attempt.found.snapshot();
+    Deadline deadline = attempt.deadline;
     ParsedQuery query =
         (written != null
                 ? written
-                : translate(request.atlas().orElseThrow(), snapshot, memory, startNanos, deadline))
+                : translate(
+                    attempt.request.atlas().orElseThrow(),
+                    snapshot,
+                    memory,
+                    attempt.startNanos,
+                    deadline))
             .onSnapshot(snapshot.rules(), snapshot.date());
-    request.sites().check(query, attempt.whole);
     try {
       query = expand(query, snapshot, memory, deadline);
     } catch (Refusal refusal) {
@@ -104,10 +129,7 @@ record Coordinator(
       query = expand(query, snapshot, memory, deadline);
     }
     memory.charge(QueryWeight.toPlan(query));
-    Question question = asker.plan(query, request, snapshot, deadline);
-    // Only now that the query is paid for, or a token could draw until it got little.
-    memory.charge(asker.ballastBytes());
-    return finish(attempt, question, memory, abandoned);
+    return query;
   }
 
   /**
@@ -129,7 +151,7 @@ record Coordinator(
     return finish(attempt, earlier.question(), memory, abandoned);
   }
 
-  /** One try at a request, once it has its snapshot. */
+  /** One try at a request, once it has its snapshot and that of {@code newSince}. */
   private record Attempt(
       QueryBody request,
       Asker asker,
@@ -138,7 +160,21 @@ record Coordinator(
       Snapshots.Found found,
       Snapshot whole,
       CompletableFuture<Directory> directory,
-      long snapshotNanos) {}
+      long snapshotNanos,
+      @Nullable Attempt earlier) {
+    Setting setting(Question question, long salt) {
+      return new Setting(
+          question.plan(),
+          question.listsMembers(),
+          salt,
+          found.snapshot(),
+          directory,
+          new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS),
+          earlier == null
+              ? null
+              : earlier.setting(Objects.requireNonNull(question.earlier()).question(), salt));
+    }
+  }
 
   private static Deadline deadlineOf(QueryBody request, long startNanos) {
     long timeoutNanos = request.timeout().toNanos();
@@ -146,6 +182,28 @@ record Coordinator(
   }
 
   private Attempt begin(QueryBody request, SavedTexts saved, Asker asker, long startNanos) {
+    Attempt earlier;
+    try {
+      earlier =
+          request
+              .time()
+              .newSince()
+              .map(id -> begin(request.at(id), saved, asker, startNanos, null))
+              .orElse(null);
+    } catch (Refusal refusal) {
+      throw refusal.code().retry() == ErrorCode.Retry.NEVER
+          ? new Refusal(refusal.code(), "\"newSince\": " + refusal.getMessage())
+          : refusal;
+    }
+    return begin(request, saved, asker, startNanos, earlier);
+  }
+
+  private Attempt begin(
+      QueryBody request,
+      SavedTexts saved,
+      Asker asker,
+      long startNanos,
+      @Nullable Attempt earlier) {
     Deadline deadline = deadlineOf(request, startNanos);
     long asked = System.nanoTime();
     Act act =
@@ -167,7 +225,8 @@ record Coordinator(
         found,
         whole.snapshot(),
         directory,
-        System.nanoTime() - asked);
+        System.nanoTime() - asked,
+        earlier);
   }
 
   private QueryResult finish(
@@ -180,17 +239,11 @@ record Coordinator(
       Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
       throws InterruptedException {
     Asker asker = attempt.asker;
-    Snapshots.Found found = attempt.found;
+    Snapshots.Found found =
+        attempt.earlier == null ? attempt.found : attempt.found.needing(attempt.earlier.found);
     Snapshot snapshot = found.snapshot();
     Deadline deadline = attempt.deadline;
-    Setting setting =
-        new Setting(
-            question.plan(),
-            question.listsMembers(),
-            SALTS.nextLong(),
-            snapshot,
-            attempt.directory,
-            new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS));
+    Setting setting = attempt.setting(question, SALTS.nextLong());
     long queued = System.nanoTime();
     Demand demand =
         new Demand(
@@ -199,7 +252,7 @@ record Coordinator(
             queued,
             deadline.endNanos(),
             setting.patients(),
-            Maps.transformValues(snapshot.sites(), SiteVersion::version),
+            Maps.transformValues(setting.sites(), SiteVersion::version),
             found.goneSites());
     long planBytes = memory.heldBytes();
     FlowControl.Outcome<Findings> outcome = await(run(demand, setting, memory), abandoned);

@@ -30,6 +30,7 @@ record QueryBody(
     boolean explain,
     boolean export,
     SiteChoice sites,
+    TimeOptions time,
     Optional<String> snapshot,
     Duration timeout,
     Duration siteWait) {
@@ -47,6 +48,8 @@ record QueryBody(
           "explain",
           "sites",
           "bySite",
+          "newSince",
+          "coverage",
           "snapshot",
           "timeoutMs",
           "waitMs");
@@ -78,6 +81,7 @@ record QueryBody(
         flag(body, "explain"),
         /* export= */ false,
         SiteChoice.of(field(body, "sites"), flag(body, "bySite")),
+        new TimeOptions(text(body, "newSince"), flag(body, "coverage")),
         text(body, "snapshot"),
         timeout(body),
         millis(body, "waitMs", 0).orElse(Duration.ZERO));
@@ -86,7 +90,7 @@ record QueryBody(
   /** With all that an exported cohort's table and record need. */
   QueryBody forExport() {
     return new QueryBody(
-        text, atlas, false, true, true, breakdown, explain, true, sites, snapshot, timeout,
+        text, atlas, false, true, true, breakdown, explain, true, sites, time, snapshot, timeout,
         siteWait);
   }
 
@@ -101,6 +105,7 @@ record QueryBody(
         explain,
         export,
         sites,
+        time,
         Optional.of(snapshotId),
         timeout,
         siteWait);
@@ -150,6 +155,7 @@ record QueryBody(
     if (sites.bySite()) {
       options.add("bySite");
     }
+    options.addAll(time.names());
     return options;
   }
 

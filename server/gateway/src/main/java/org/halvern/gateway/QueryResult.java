@@ -38,6 +38,12 @@ record QueryResult(
     return question.query();
   }
 
+  /** That of the answer, and then that of {@code newSince}. */
+  List<String> snapshotIds() {
+    Question.Earlier earlier = question.earlier();
+    return earlier == null ? List.of(snapshot.id()) : List.of(snapshot.id(), earlier.snapshotId());
+  }
+
   Census census() {
     return findings.census(question.plan().plan.probes());
   }
@@ -53,6 +59,10 @@ record QueryResult(
 
   /** The most that the exact count can be. It means nothing if the snapshot has an unknown site. */
   long maxCount(KnownTotals totals) {
+    if (question.earlier() != null) {
+      // An event that is gone from a missing site can make a member new, and no total tells of it.
+      return findings.certain() + findings.undetermined();
+    }
     ToLongFunction<List<Selector>> missingHolders =
         selectors ->
             missingSites.stream().mapToLong(site -> mostHolders(site, selectors, totals)).sum();

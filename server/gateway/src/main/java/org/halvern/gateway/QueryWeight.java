@@ -59,7 +59,7 @@ final class QueryWeight {
   }
 
   private static Stream<Selector> partsOf(ParsedQuery query) {
-    return Selectors.partsOf(query.query().cohort()).stream();
+    return Selectors.partsOf(query.query().allThatIsRead()).stream();
   }
 
   private static long packedBytes(Selector part) {

@@ -6,9 +6,11 @@ import java.util.stream.IntStream;
 import org.halvern.gateway.privacy.QueryHash;
 import org.halvern.gateway.privacy.Tally;
 import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Cell;
 import org.halvern.match.merge.Findings;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Query;
 
 /** An answer's counts, each with what fixes its noise. Only a blurred answer has fingerprints. */
@@ -24,7 +26,11 @@ final class Tallies {
   /** Those that the request chose, unless they are all. */
   private final Set<String> sites;
 
+  /** Both snapshots' ids under {@code newSince}, which is the last stage. Otherwise empty. */
+  private final String since;
+
   Tallies(QueryResult answer) {
+    since = answer.question().earlier() == null ? "" : String.join(" since ", answer.snapshotIds());
     findings = answer.findings();
     query = findings.fingerprints().isEmpty() ? answer.query() : answer.query().unexpanded();
     stages = findings.stageCounts().size();
@@ -34,13 +40,26 @@ final class Tallies {
 
   /** By the sites that answered. */
   Tally cohort() {
-    return stage(stages - 1, whole());
+    Tally all = stage(stages - 1, whole());
+    return new Tally(all.count(), all.members(), ofNewMembers(all.meaning()));
+  }
+
+  /** Those who were members on the snapshot of {@code newSince}, and are none now. */
+  Tally left() {
+    Cell left = findings.cell(Cell.Table.LEFT, 0);
+    return bound("left", left.count(), left.fingerprint());
+  }
+
+  private long ofNewMembers(long meaning) {
+    return since.isEmpty() ? meaning : meanings.of(List.of(meaning, since));
   }
 
   /** A stage is blurred just as it would be if it were asked alone. */
   List<Tally> stages() {
     return IntStream.range(0, stages)
-        .mapToObj(stage -> stage(stage, query.stages().get(stage).cohort()))
+        .mapToObj(
+            stage ->
+                stage == stages - 1 ? cohort() : stage(stage, query.stages().get(stage).cohort()))
         .toList();
   }
 
@@ -72,7 +91,18 @@ final class Tallies {
         members,
         findings.fingerprints().isEmpty()
             ? 0
-            : atChosenSites(cellMeanings.of(List.of(whole(), headers(), table, label))));
+            : ofNewMembers(
+                atChosenSites(cellMeanings.of(List.of(whole(), headers(), table, label)))));
+  }
+
+  /** A report's name draws no new noise. */
+  Tally reported(Cell.Table table, int report) {
+    Cell cell = findings.cell(table, report);
+    boolean isBlurred = !findings.fingerprints().isEmpty();
+    long asked = isBlurred ? cellMeanings.of(query.query().reports().get(report).guard()) : 0;
+    boolean isTimed = query.query().reports().get(report) instanceof CohortReport.TimeTo;
+    return cell(
+        "report", "%s %s %d".formatted(table, isTimed, asked), cell.count(), cell.fingerprint());
   }
 
   /** With the cohort's own noise, a bound would differ from it only if some patient is in doubt. */

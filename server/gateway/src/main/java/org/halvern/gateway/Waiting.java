@@ -112,8 +112,9 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
   private boolean isHopeless(QueryResult answer, Deadline deadline) {
     Deadline soon = Deadline.after(deadline.leftAtMost(LOSS_PERIOD));
     try {
-      var found = coordinator.snapshots().find(answer.snapshot().id(), soon.left());
-      return !soon.await(found, "the ledger is slow").canBeFinished();
+      return answer.snapshotIds().stream()
+          .map(id -> coordinator.snapshots().find(id, soon.left()))
+          .anyMatch(found -> !soon.await(found, "the ledger is slow").canBeFinished());
     } catch (Refusal refusal) {
       // An attempt tells the caller of a snapshot that has expired.
       return refusal.code().retry() == ErrorCode.Retry.NEVER;

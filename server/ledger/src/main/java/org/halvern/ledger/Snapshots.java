@@ -1,6 +1,7 @@
 package org.halvern.ledger;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,16 @@ public interface Snapshots {
       Snapshot snapshot,
       ImmutableSet<String> goneSites,
       ImmutableSet<String> lostSites,
-      boolean canBeFinished) {}
+      boolean canBeFinished) {
+    /** For a query that reads another snapshot too, and so misses whatever either does. */
+    public Found needing(Found other) {
+      return new Found(
+          snapshot,
+          Sets.union(goneSites, other.goneSites).immutableCopy(),
+          Sets.union(lostSites, other.lostSites).immutableCopy(),
+          canBeFinished && other.canBeFinished);
+    }
+  }
 
   /**
    * A snapshot that holds every write acknowledged before this call. Concurrent callers share a

@@ -145,7 +145,7 @@ export function read(body, signal) {
 
 /**
  * Aborting closes the connection, which cancels the query on every node.
- * @param {Question & {breakdown: boolean, bySite: boolean, timeoutMs: number, waitMs?: number}} request
+ * @param {Question & {breakdown: boolean, bySite: boolean, coverage: boolean, timeoutMs: number, waitMs?: number}} request
  * @param {AbortSignal} signal
  * @returns {Promise<Answer>}
  */

@@ -1,6 +1,6 @@
 // Draws a cohort by sex, age and year at the index, as charts that are also lists.
 
-import { element, shown } from "./dom.js";
+import { element, shown, table } from "./dom.js";
 import { countIn } from "./result.js";
 
 /** @import { Cell, Complete } from "./types.js" */
@@ -24,6 +24,7 @@ export function drawBreakdown(answer) {
   const { breakdown, bySite } = answer;
   const cells = bySite?.map(({ site, count }) => ({ label: site, count }));
   const sites = cells ? [figure("Members with any event at each site", rows(cells, answer))] : [];
+  if (answer.coverage) sites.push(coverage(answer.coverage, answer));
   if (!breakdown || answer.count === 0) return sites;
   return [
     ...sites,
@@ -31,6 +32,25 @@ export function drawBreakdown(answer) {
     figure("Age at the index", rows(breakdown.age.filter(isWorthShowing), answer)),
     years(breakdown.year, answer),
   ];
+}
+
+/**
+ * @param {NonNullable<Complete["coverage"]>} listed
+ * @param {Complete} answer
+ */
+function coverage(listed, answer) {
+  const lines = listed.map(({ code, site, patients, from, to }) => [
+    code,
+    site,
+    countIn(answer, patients),
+    from ? `${from} to ${to}` : "none",
+  ]);
+  const headings = ["Code", "Site", "Patients", "Steady months"];
+  const scrolled = element("div", "scrolled", table(headings, lines));
+  scrolled.tabIndex = 0;
+  const whole = figure("Coverage", scrolled);
+  whole.className = "wide";
+  return whole;
 }
 
 /** @param {Cell} cell */

@@ -6,7 +6,7 @@ import { button, byId, element } from "./dom.js";
 /** @import { Definition } from "./types.js" */
 
 /** A query that uses a definition must start with the same ones. */
-const HEADERS = /^(\s*(BY\s+DAY|AS\s+WRITTEN)\s*;)*/i;
+const HEADERS = /^(\s*(BY\s+DAY|AS\s+WRITTEN|AS\s+OF\s*(TODAY|"[^"]*"))\s*;)*/i;
 const MOST_NAMES = 100;
 const TYPING_PAUSE_MILLIS = 250;
 

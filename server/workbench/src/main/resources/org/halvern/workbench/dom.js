@@ -28,6 +28,19 @@ export function button(children, onClick, className = "") {
 }
 
 /**
+ * The first cell of each row is its heading.
+ * @param {string[]} headings
+ * @param {Child[][]} rows
+ */
+export function table(headings, rows) {
+  const lines = rows.map(([first, ...rest]) =>
+    element("tr", "", element("th", "", first), ...rest.map((cell) => element("td", "", cell))),
+  );
+  const head = element("tr", "", ...headings.map((text) => element("th", "", text)));
+  return element("table", "figures", element("thead", "", head), element("tbody", "", ...lines));
+}
+
+/**
  * @template {HTMLElement} T
  * @param {string} id
  * @param {new () => T} type
@@ -49,4 +62,16 @@ export function shown(count) {
  */
 export function counted(count, noun) {
   return `${shown(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * @param {Blob} content
+ * @param {string} name
+ */
+export function save(content, name) {
+  const anchor = element("a", "");
+  anchor.href = URL.createObjectURL(content);
+  anchor.download = name;
+  anchor.click();
+  setTimeout(() => URL.revokeObjectURL(anchor.href), 60_000);
 }

@@ -81,7 +81,12 @@ export class History {
     const buttons = this.#entries().map(({ question, outcome, time }) => {
       const when = new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
       const label = [
-        element("strong", outcome === INCOMPLETE ? "warn" : "", outcome),
+        element(
+          "strong",
+          outcome === INCOMPLETE ? "warn" : "",
+          outcome,
+          !!question.newSince && " new",
+        ),
         element("span", "hint", when, question.sites && ` · ${question.sites.join(", ")}`),
         element("code", "has-codes", gist(question.query), "\n"),
         element("code", "has-codes", definedCodes(question.query), "\n"),
@@ -99,17 +104,20 @@ export class History {
 }
 
 /** @param {Question} question */
-function keyOf({ query, snapshot, sites }) {
-  return `${snapshot} ${sites} ${query}`;
+function keyOf({ query, snapshot, sites, newSince }) {
+  return `${snapshot} ${sites} ${newSince} ${query}`;
 }
 
 /**
- * The last statement, which is the one that is asked.
+ * The last statement before any reports, which is the one that is asked.
  * @param {string} query
  */
 function gist(query) {
   const statements = query.replace(/^\s*--.*$/gm, "").split(/;\s*(?:--.*)?$/m);
-  return (statements.findLast((text) => text.trim()) ?? "").trim().slice(0, 200);
+  const cohort = statements.findLast(
+    (text) => text.trim() && !/^\s*REPORT\b[^;]*\bCALLED\b/i.test(text),
+  );
+  return (cohort ?? "").trim().slice(0, 200);
 }
 
 /**

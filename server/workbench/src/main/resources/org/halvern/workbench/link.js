@@ -13,18 +13,19 @@ const VISIT_KEY = "halvern.visit";
  * Undefined if the query is too long for one.
  * @param {import("./types.js").Question} question
  */
-export function linkTo({ query, snapshot, sites }) {
+export function linkTo({ query, snapshot, sites, newSince }) {
   // The check comes first, so that a link which is cut short still has it.
-  const check = checkOf({ query, snapshot, sites });
+  const check = checkOf({ query, snapshot, sites, newSince });
   const fields = new URLSearchParams(snapshot ? { check, snapshot, query } : { check, query });
   if (sites) fields.set("sites", `${sites}`);
+  if (newSince) fields.set("newSince", newSince);
   const link = `${location.origin}${location.pathname}#${fields}`;
   return link.length <= MOST_CHARACTERS ? link : undefined;
 }
 
 /** @param {import("./types.js").Question} question */
-function checkOf({ query, snapshot = "", sites }) {
-  return digest(`${sites ? `${sites} ` : ""}${snapshot} ${query}`);
+function checkOf({ query, snapshot = "", sites, newSince = "" }) {
+  return digest(`${newSince}${sites ? `${sites} ` : ""}${snapshot} ${query}`);
 }
 
 /** @param {string} [link] */
@@ -51,7 +52,8 @@ export function readLink() {
   const fields = new URLSearchParams(location.hash.slice(1));
   const [query, check] = [fields.get("query"), fields.get("check")];
   const [snapshot, sites] = [fields.get("snapshot") ?? undefined, sitesIn(fields.get("sites"))];
-  const question = query ? { query, snapshot, sites } : undefined;
+  const newSince = fields.get("newSince") ?? undefined;
+  const question = query ? { query, snapshot, sites, newSince } : undefined;
   if (check === null) return { question, state: question?.snapshot ? "unchecked" : "whole" };
   return question && check === checkOf(question)
     ? { question, state: "whole" }

@@ -38,6 +38,8 @@ paths:
                 breakdown: {type: boolean, default: false}
                 sites: {$ref: "#/components/schemas/ChosenSites"}
                 bySite: {type: boolean, default: false, description: Needs the role sites.}
+                newSince: {type: string, description: The id of a snapshot whose members are left out.}
+                coverage: {type: boolean, default: false, description: Needs the role sites.}
                 snapshot: {$ref: "#/components/schemas/SnapshotId"}
                 timeoutMs: {$ref: "#/components/schemas/Timeout"}
                 waitMs: {$ref: "#/components/schemas/Wait"}
@@ -68,6 +70,8 @@ paths:
                 breakdown: {type: boolean, default: false}
                 sites: {$ref: "#/components/schemas/ChosenSites"}
                 bySite: {type: boolean, default: false, description: Needs the role sites.}
+                newSince: {type: string, description: The id of a snapshot whose members are left out.}
+                coverage: {type: boolean, default: false, description: Needs the role sites.}
                 format: {type: string, enum: [csv, omop], default: csv}
                 cohortId: {type: integer, minimum: 1, maximum: 2147483647, description: For omop only; 1 if absent.}
                 snapshot: {$ref: "#/components/schemas/SnapshotId"}
@@ -1198,6 +1202,20 @@ components:
         count: {$ref: "#/components/schemas/Count"}
         unmatchedCodes: {$ref: "#/components/schemas/Texts"}
         unmatchedTags: {$ref: "#/components/schemas/Texts"}
+        reports: {type: array, items: {$ref: "#/components/schemas/Report"}, description: "If the query has any, in its order."}
+        left: {$ref: "#/components/schemas/Count", description: "With newSince, those who were members then and are none now."}
+        coverage:
+          type: array
+          description: For each code as written and each site, its patients and its first and last steady month.
+          items:
+            type: object
+            required: [code, site, patients, from, to]
+            properties:
+              code: {type: string}
+              site: {type: string}
+              patients: {$ref: "#/components/schemas/Count"}
+              from: {type: [string, "null"], examples: ["2024-06"]}
+              to: {type: [string, "null"]}
         bySite:
           type: array
           description: For each site, the members who have any event there.
@@ -1226,6 +1244,7 @@ components:
         notes: {$ref: "#/components/schemas/Texts"}
         reading: {type: string}
         sites: {$ref: "#/components/schemas/ChosenSites"}
+        newSince: {type: string, description: As in the request.}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stats: {$ref: "#/components/schemas/Stats"}
         explain: {$ref: "#/components/schemas/Explain"}
@@ -1252,10 +1271,33 @@ components:
         notes: {$ref: "#/components/schemas/Texts"}
         reading: {type: string}
         sites: {$ref: "#/components/schemas/ChosenSites"}
+        newSince: {type: string, description: As in the request.}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stats: {$ref: "#/components/schemas/Stats"}
         explain: {$ref: "#/components/schemas/Explain"}
         certainMembers: {$ref: "#/components/schemas/Texts", description: Only to an admin.}
+    Report:
+      type: object
+      description: A guard gives count. TIME TO gives people and events and, unless counts are blurred, the rest.
+      required: [name]
+      properties:
+        name: {type: string}
+        count: {$ref: "#/components/schemas/Count"}
+        people: {$ref: "#/components/schemas/Count"}
+        events: {$ref: "#/components/schemas/Count"}
+        personYears: {type: number}
+        curve:
+          type: array
+          description: Each day on which someone's follow-up ends.
+          items:
+            type: object
+            required: [day, atRisk, events, censored, survival]
+            properties:
+              day: {type: integer}
+              atRisk: {type: integer}
+              events: {type: integer}
+              censored: {type: integer}
+              survival: {type: number, description: Kaplan and Meier's estimate after that day.}
     Snapshot:
       type: object
       required: [id, versions, vocabularyVersion]

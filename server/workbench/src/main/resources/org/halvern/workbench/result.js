@@ -2,7 +2,7 @@
 
 import { asRefusal, exportCohort, token } from "./api.js";
 import { digest } from "./digest.js";
-import { button, byId, counted, element, shown } from "./dom.js";
+import { button, byId, counted, element, save, shown } from "./dom.js";
 import { linkTo } from "./link.js";
 
 /** @import { Answer, Complete, Count, Incomplete, Question, Snapshot } from "./types.js" */
@@ -46,10 +46,12 @@ export function drawComplete(answer, setting) {
       "p",
       "headline",
       element("strong", "count", countIn(answer, answer.count)),
+      answer.left !== undefined && " new",
       answer.count === 1 ? " patient" : " patients",
       answer.blurred && element("span", "badge warn", "Blurred"),
       element("span", `badge ${doubtful ? "warn" : "good"}`, facts),
     ),
+    change(answer, setting),
     personTime(answer),
     ...notes(answer),
     attrition(answer),
@@ -78,6 +80,23 @@ function anew(question) {
 function blurring(answer) {
   const text = "This token's counts are blurred by about ±10, and rounded to 5.";
   return answer.blurred && element("p", "hint blurring", text);
+}
+
+/**
+ * @param {Complete} answer
+ * @param {Setting} setting
+ */
+function change(answer, { question, run }) {
+  if (answer.left === undefined) return undefined;
+  return element(
+    "p",
+    "change",
+    element("strong", "", countIn(answer, answer.left)),
+    " left the cohort since snapshot ",
+    element("code", "", question.newSince),
+    ". ",
+    button(["Show the whole cohort"], () => run({ ...question, newSince: undefined }), "quiet"),
+  );
 }
 
 /** @param {Complete} answer */
@@ -148,13 +167,14 @@ export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
  * @param {boolean} [isMarked] whether the editor shows the error
  */
 export function drawRefusal(refusal, question, run, isMarked) {
-  const lost = question.snapshot !== undefined && [404, 410].includes(refusal.status);
+  const lost = !!(question.snapshot ?? question.newSince) && [404, 410].includes(refusal.status);
   const why = isMarked ? "The query has an error, marked in the editor." : refusal.message;
   return element(
     "div",
     "refused",
     element("p", "notice bad verbatim", element("strong", "", "No result. "), why),
-    lost && button(["Run on the newest snapshot"], () => run(anew(question))),
+    lost &&
+      button(["Run on the newest snapshot"], () => run({ ...anew(question), newSince: undefined })),
     refusal.isOutage
       ? element("p", "busy inline", "It runs again once the cluster is back.")
       : refusal.status === 503 && button(["Try again"], () => run(question)),
@@ -215,26 +235,30 @@ function attrition(answer) {
 }
 
 /** @param {Snapshot} taken */
-function snapshot({ id, versions, vocabularyVersion }) {
+function snapshot({ id, date, versions, vocabularyVersion }) {
   const vocabulary = vocabularyVersion ? `vocabulary ${vocabularyVersion}` : "no vocabulary";
+  const facts = date ? `${vocabulary} · ${date}` : vocabulary;
   const sites = Object.entries(versions).map(([site, version]) =>
     element("li", "", `${site} at version ${version}`),
   );
   return element(
     "details",
     "snapshot",
-    element("summary", "", "Snapshot ", element("code", "", id), ` · ${vocabulary}`),
+    element("summary", "", "Snapshot ", element("code", "", id), ` · ${facts}`),
     element("ul", "chips", ...sites),
   );
 }
 
 /** @param {Setting} setting */
 function onNewest({ question, run }) {
+  const newOnly = { ...anew(question), newSince: question.snapshot };
   return element(
     "p",
     "hint",
     "Events saved after this snapshot are not counted. ",
     button(["Run on the newest"], () => run(anew(question)), "quiet"),
+    " ",
+    button(["Who is new since?"], () => run(newOnly), "quiet"),
   );
 }
 
@@ -290,16 +314,4 @@ function actions(answer, { question, mayExport, timeoutMs }) {
   });
   const controls = [exporter("Export CSV", "csv"), exporter("Export OMOP cohort", "omop"), copy];
   return element("div", "", element("div", "actions", ...controls), remarks);
-}
-
-/**
- * @param {Blob} content
- * @param {string} name
- */
-function save(content, name) {
-  const anchor = element("a", "");
-  anchor.href = URL.createObjectURL(content);
-  anchor.download = name;
-  anchor.click();
-  setTimeout(() => URL.revokeObjectURL(anchor.href), 60_000);
 }

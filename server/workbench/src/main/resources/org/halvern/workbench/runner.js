@@ -5,6 +5,7 @@ import { drawBreakdown } from "./breakdown.js";
 import { byId, element } from "./dom.js";
 import { linkTo, showInAddressBar } from "./link.js";
 import { lookUp, showNames } from "./names.js";
+import { drawReports } from "./reports.js";
 import { canBeFinished, drawComplete, drawIncomplete, drawRefusal } from "./result.js";
 import { siteChoice } from "./site-choice.js";
 
@@ -66,6 +67,7 @@ export class Runner {
     byId("outdated", HTMLElement).hidden = !outdated;
     this.#card.classList.toggle("stale", outdated);
     byId("breakdown-card", HTMLElement).classList.toggle("stale", outdated);
+    byId("reports-card", HTMLElement).classList.toggle("stale", outdated);
   }
 
   /** @param {Question} question */
@@ -78,6 +80,7 @@ export class Runner {
     const tables = {
       breakdown: byId("with-breakdown", HTMLInputElement).checked,
       bySite: siteChoice.countsBySite(),
+      coverage: siteChoice.showsCoverage(),
     };
     this.#sites = question.sites;
     const cancelled = () => this.#show(element("p", "idle", "Cancelled."));
@@ -103,7 +106,7 @@ export class Runner {
       this.unfinished = undefined;
       this.#present(question, answer);
       if (!waited) this.#bringIntoView();
-      if (canBeFinished(answer)) await this.#finish(query, answer, tables, signal);
+      if (canBeFinished(answer)) await this.#finish(question, answer, tables, signal);
     } catch (thrown) {
       if (signal.aborted) return;
       this.unfinished = undefined;
@@ -116,13 +119,13 @@ export class Runner {
 
   /**
    * Asks on the answer's snapshot until its sites are back. Its bounds stay whatever goes wrong.
-   * @param {string} query
+   * @param {Question} asked
    * @param {Answer} first
-   * @param {{breakdown: boolean, bySite: boolean}} tables
+   * @param {{breakdown: boolean, bySite: boolean, coverage: boolean}} tables
    * @param {AbortSignal} signal
    */
-  async #finish(query, first, tables, signal) {
-    const question = { query, sites: first.sites, snapshot: first.snapshot.id };
+  async #finish(asked, first, tables, signal) {
+    const question = { ...asked, sites: first.sites, snapshot: first.snapshot.id };
     let answer = first;
     let shown = `${missingIn(answer)}`;
     this.unfinished = question;
@@ -155,14 +158,15 @@ export class Runner {
    * @param {Answer} answer
    * @param {string} [obstacle] why an incomplete one was not finished at the last try
    */
-  #present({ query, snapshot }, answer, obstacle) {
+  #present({ query, snapshot, newSince }, answer, obstacle) {
     const { meaning, past, importer, session, run } = this.#page;
-    const question = { query, sites: answer.sites, snapshot: answer.snapshot.id };
+    const question = { query, sites: answer.sites, snapshot: answer.snapshot.id, newSince };
     const mayExport = session.has("members");
     const setting = { question, earlier: snapshot !== undefined, mayExport, timeoutMs, run };
     if (answer.status === "complete") {
       this.#show(drawComplete(answer, setting), query);
-      this.#showBreakdown(drawBreakdown(answer));
+      showInCard("breakdown", drawBreakdown(answer));
+      showInCard("reports", drawReports(answer, question));
       meaning.learnFromAnswer(query, answer);
     } else if (canBeFinished(answer)) {
       const stopped = () => this.#show(drawIncomplete(answer, setting, false, obstacle), query);
@@ -188,7 +192,8 @@ export class Runner {
     this.#onCancel = onCancel;
     this.#cancel.disabled = !onCancel;
     result.replaceChildren(content);
-    this.#showBreakdown([]);
+    showInCard("breakdown", []);
+    showInCard("reports", []);
     this.markIfOutdated();
     showNames();
     if (losesFocus) byId("run", HTMLButtonElement).focus({ preventScroll: true });
@@ -199,12 +204,15 @@ export class Runner {
     const { top } = this.#card.getBoundingClientRect();
     this.#card.scrollIntoView({ block: top < 0 ? "start" : "nearest" });
   }
+}
 
-  /** @param {HTMLElement[]} charts */
-  #showBreakdown(charts) {
-    byId("breakdown", HTMLElement).replaceChildren(...charts);
-    byId("breakdown-card", HTMLElement).hidden = charts.length === 0;
-  }
+/**
+ * @param {"breakdown" | "reports"} id
+ * @param {HTMLElement[]} figures
+ */
+function showInCard(id, figures) {
+  byId(id, HTMLElement).replaceChildren(...figures);
+  byId(`${id}-card`, HTMLElement).hidden = figures.length === 0;
 }
 
 /** @param {number} millis */

@@ -5,6 +5,7 @@ import { byId } from "./dom.js";
 const controls = byId("site-choice", HTMLElement);
 const names = byId("only-sites", HTMLInputElement);
 const bySite = byId("with-by-site", HTMLInputElement);
+const coverage = byId("with-coverage", HTMLInputElement);
 
 let isAllowed = false;
 
@@ -27,6 +28,8 @@ export const siteChoice = {
   sites: () => sitesIn(names.value),
 
   countsBySite: () => isAllowed && bySite.checked,
+
+  showsCoverage: () => isAllowed && coverage.checked,
 
   /** @param {() => void} listener */
   onChange: (listener) => names.addEventListener("input", listener),

@@ -3,8 +3,11 @@
 /** A number, or the words that stand for one that this token may not see. */
 export type Count = number | string;
 
+type Month = string | null;
+
 export interface Snapshot {
   id: string;
+  date?: string;
   versions: Record<string, number>;
   vocabularyVersion: number;
 }
@@ -23,6 +26,27 @@ export interface Breakdown {
   personYears?: number;
 }
 
+export interface Row {
+  name: string;
+  count: Count;
+}
+
+export interface Day {
+  day: number;
+  atRisk: number;
+  events: number;
+  censored: number;
+  survival: number;
+}
+
+export interface TimeTo {
+  name: string;
+  people: Count;
+  events: Count;
+  personYears?: number;
+  curve?: Day[];
+}
+
 export interface Complete {
   status: "complete";
   notes: string[];
@@ -34,6 +58,9 @@ export interface Complete {
   breakdown?: Breakdown;
   sites?: string[];
   bySite?: { site: string; count: Count }[];
+  reports?: (Row | TimeTo)[];
+  left?: Count;
+  coverage?: { code: string; site: string; patients: Count; from: Month; to: Month }[];
   stats: { millis: number };
   blurred?: boolean;
 }
@@ -58,6 +85,8 @@ export type Answer = Complete | Incomplete;
 export interface Question {
   query: string;
   snapshot?: string;
+  /** The snapshot whose members are left out. */
+  newSince?: string;
   /** Absent for all sites. */
   sites?: string[];
 }

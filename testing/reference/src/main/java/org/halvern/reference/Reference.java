@@ -12,7 +12,9 @@ import java.util.TreeMap;
 import org.halvern.model.Event;
 import org.halvern.model.Period;
 import org.halvern.model.Refusal;
+import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.Selector;
@@ -31,7 +33,7 @@ public final class Reference {
   public Reference(Query query) {
     query.checkDated();
     this.query = query;
-    this.tests = new EventTests(query.cohort());
+    this.tests = new EventTests(query.allThatIsRead());
   }
 
   /** Whether the event can matter to a verdict. Dropping the others changes none. */
@@ -70,6 +72,46 @@ public final class Reference {
             .toList();
   }
 
+  /** Adds a patient to the query's reports, if they are a member. */
+  public void report(Collection<Event> patientEvents, ReportSums sums) {
+    if (query.reports().isEmpty()) {
+      return;
+    }
+    Search search = search(patientEvents);
+    index(query.cohort(), search)
+        .ifPresent(
+            index -> {
+              for (CohortReport report : query.reports()) {
+                switch (report) {
+                  case CohortReport.Row row -> {
+                    if (search.holds(row.guard(), index)) {
+                      sums.addMembers(row.name(), 1);
+                    }
+                  }
+                  case CohortReport.TimeTo time -> follow(time, search, sums);
+                }
+              }
+            });
+  }
+
+  private void follow(CohortReport.TimeTo report, Search search, ReportSums sums) {
+    StepMatch first = search.periods(query.cohort().periods().orElseThrow()).getFirst();
+    long last = Math.min(first.to().time(), report.today());
+    if (first.start() <= last) {
+      OptionalLong outcome =
+          search
+              .entries(report.outcome())
+              .mapToLong(StepMatch::start)
+              .filter(day -> first.start() <= day && day <= last)
+              .min();
+      sums.addFollowUps(
+          report.name(),
+          (outcome.orElse(last) - first.start()) / Times.SECONDS_PER_DAY,
+          outcome.isPresent(),
+          1);
+    }
+  }
+
   /** The members among all of a network's events, with their index instants. */
   public SortedMap<String, Long> members(Iterable<Event> events) {
     Map<String, List<Event>> byPatient = new HashMap<>();
@@ -84,7 +126,7 @@ public final class Reference {
 
   /** Refuses the query if a comparison breaks the {@link UnitRules} on these events. */
   public void checkUnits(Iterable<Event> events) {
-    for (Selector.Valued comparison : UnitRules.comparisons(query.cohort())) {
+    for (Selector.Valued comparison : UnitRules.comparisons(query.allThatIsRead())) {
       EventTests.Test compared = new EventTests.Test(UnitRules.compared(comparison));
       Map<String, String> stored = new HashMap<>();
       for (Event event : events) {

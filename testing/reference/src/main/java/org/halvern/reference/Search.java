@@ -68,6 +68,11 @@ final class Search {
     return steps.rows(periods, Guard.Tally.INSTANTS);
   }
 
+  /** Whether the guard holds at a moment that is no event. */
+  boolean holds(Guard guard, Moment at) {
+    return steps.allows(List.of(guard), StepMatch.period(at, at));
+  }
+
   Optional<Moment> earliestStart(Pattern pattern) {
     return entries(pattern).map(StepMatch::from).min(Moment.ORDER);
   }

@@ -172,7 +172,7 @@ final class Steps {
     return passing.isEmpty() ? Optional.empty() : Optional.of(row.with(passing));
   }
 
-  private boolean allows(List<Guard> guards, StepMatch row) {
+  boolean allows(List<Guard> guards, StepMatch row) {
     for (Guard guard : guards) {
       if (!allows(guard, row)) {
         return false;

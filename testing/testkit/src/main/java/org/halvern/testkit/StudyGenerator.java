@@ -194,6 +194,43 @@ public final class StudyGenerator {
             : text.substring(cohort));
   }
 
+  /** One with rows of a table and, if it can have that, the time to an outcome. */
+  public String queryWithReports() {
+    String cohort =
+        switch (random.nextInt(4)) {
+          case 0 -> queryOnADay();
+          case 1 -> query();
+          case 2 -> "(%s AND NOT \"C\") OR (%s)".formatted(operand(0), pattern(1));
+          default -> "BY DAY; " + operand(1) + exits(1);
+        };
+    StringBuilder text = new StringBuilder(cohort).append(';');
+    for (int row = 0; row < 3; ) {
+      String guard = pick(test(1), count() + code() + " " + window());
+      if (!guard.matches(".*(ITS |SAME VISIT|SAME SITE|ELSEWHERE).*")) {
+        text.append(
+            " REPORT %s CALLED \"%d\";"
+                .formatted(
+                    row == 0 && random.nextBoolean()
+                        ? "(%s) ON OR AFTER IT".formatted(step(1))
+                        : guard,
+                    row++));
+      }
+    }
+    if (cohort.contains("BY DAY") && endsWithExits(cohort)) {
+      text.append(" REPORT TIME TO %s CALLED \"3\";".formatted(operand(1)));
+    }
+    return text.toString();
+  }
+
+  /** Whether a LASTING stands outside all parentheses. */
+  private static boolean endsWithExits(String text) {
+    String outer = text;
+    while (outer.contains("(")) {
+      outer = outer.replaceAll("\\([^()]*\\)", "");
+    }
+    return outer.contains("LASTING");
+  }
+
   /** A date for the snapshot, in the middle of the timelines. */
   public LocalDate today() {
     return LocalDate.ofEpochDay(TinyDomain.START / DAY + (long) (TinyDomain.DAYS / 2) * stretch);

@@ -14,15 +14,16 @@ tokens {
   AT_THE_SAME_SITE, ELSEWHERE, SITES_OF,
   ABOVE, BELOW, COMPLETION_OF, CONVERTING, ITS_VALUE, PLUS,
 
-  AS_OF, TODAY
+  AS_OF, REPORT, TIME_TO, TODAY
 }
 
 query
   : (BY DAY SEMICOLON (AS_WRITTEN SEMICOLON)? | AS_WRITTEN SEMICOLON (BY DAY SEMICOLON)?)?
-    asOf? definition* cohort SEMICOLON? EOF
+    asOf? definition* cohort (SEMICOLON report*)? EOF
   ;
 
 asOf       : AS_OF date=(QUOTED | TODAY) SEMICOLON;
+report     : REPORT (TIME_TO atom | test) CALLED QUOTED SEMICOLON?;
 definition : DEFINE name EQUAL cohort SEMICOLON;
 cohort     : operand (COMMA? link)* lasting? joined? clipped?;
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.PreparedPlan;
 import org.halvern.match.wire.RecordCodec;
@@ -18,7 +19,9 @@ import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.Workers;
+import org.halvern.model.Directory;
 import org.halvern.model.RangeLists;
+import org.halvern.model.Ranges;
 import org.jspecify.annotations.Nullable;
 
 /** One part's rounds of calls, with what they cost and what they found of the plan's probes. */
@@ -35,6 +38,7 @@ final class Calls {
   final List<Findings.Probed> probed = new ArrayList<>();
   private final PreparedPlan plan;
   private final Part part;
+  private final Directory directory;
   private final List<Source> sources;
   private final Sites sites;
   private final Workers workers;
@@ -46,12 +50,14 @@ final class Calls {
   Calls(
       PreparedPlan plan,
       Part part,
+      Directory directory,
       List<Source> sources,
       Sites sites,
       Workers workers,
       LongSupplier nanos) {
     this.plan = plan;
     this.part = part;
+    this.directory = directory;
     this.sources = sources;
     this.sites = sites;
     this.workers = workers;
@@ -107,7 +113,7 @@ final class Calls {
         cells += reply.cells();
         reply.probed().found().forEach(unanswered::clear);
         if (!reply.probed().equals(Reply.Probed.NOTHING)) {
-          probed.add(new Findings.Probed(sources.get(source).site, reply.probed()));
+          probed.add(new Findings.Probed(sources.get(source).site, reply.probed(), false));
         }
       }
     }
@@ -123,6 +129,7 @@ final class Calls {
   private Request request(
       int source, Slice probes, boolean opening, List<Request.Question> questions) {
     RangeLists.View patients = sources.get(source).patients;
+    boolean census = opening && part.fromRange() == 0;
     return new Request(
         plan.digest,
         opening || plan.bytes.size() <= SMALL_PLAN_BYTES ? plan.bytes : Slice.EMPTY,
@@ -132,9 +139,25 @@ final class Calls {
         patients.digest(part.fromRange(), part.toRange()),
         part.salt(),
         probes,
-        opening && part.fromRange() == 0,
+        census,
+        census && !plan.plan.extras().covered().isEmpty() ? withdrawnAmong(patients) : Slice.EMPTY,
         opening,
         questions);
+  }
+
+  private Slice withdrawnAmong(RangeLists.View patients) {
+    ByteSink out = new ByteSink();
+    for (int range = 0; range < Ranges.COUNT; range++) {
+      long[] shown = directory.shown(range);
+      int count =
+          Bits.count(shown) == directory.everyone().counts()[range] ? 0 : patients.counts()[range];
+      for (int rank = 0; rank < count; rank++) {
+        if (!Bits.has(shown, patients.lists()[range][rank])) {
+          out.writeUnsigned(range).writeUnsigned(rank);
+        }
+      }
+    }
+    return out.slice();
   }
 
   private void exchange(@Nullable Request[] requests, @Nullable Reply[] replies, long[] bytes) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.halvern.match.plan.Planner;
+import org.halvern.model.query.CohortReport;
 
 /**
  * What some members, or their periods, add up to under one label of a table. Ranges share no
@@ -30,6 +31,17 @@ public record Cell(Table table, int label, long count, double sum, long fingerpr
     AGE,
     /** The year of the index. */
     YEAR,
+    /** By the number of a report: those whom it counts or follows. */
+    REPORTED,
+    /** Likewise, those who had its outcome. */
+    OUTCOMES,
+    /**
+     * By {@link Cell#labelOf}: those who had the outcome on a day, and those who left without it.
+     */
+    OUTCOMES_BY_DAY,
+    CENSORED_BY_DAY,
+    /** Those who were members on an earlier snapshot, and are none now. Its only label is 0. */
+    LEFT,
     /** Periods that end, and their seconds. This table and the next two have only the label 0. */
     PERIODS,
     OPEN_PERIODS,
@@ -37,6 +49,19 @@ public record Cell(Table table, int label, long count, double sum, long fingerpr
     FUTURE_PERIODS,
     /** The place of a site among the snapshot's, which has some event of these members. */
     SITE
+  }
+
+  /** Of a day of a report's follow-up. */
+  static int labelOf(int report, int day) {
+    return day * CohortReport.MOST + report;
+  }
+
+  public int report() {
+    return label % CohortReport.MOST;
+  }
+
+  public int day() {
+    return label / CohortReport.MOST;
   }
 
   /** One cell for each table and label, in their order. */

@@ -21,6 +21,7 @@ final class Indexes {
   private final List<Branch> branches = new ArrayList<>();
   private Slice outputs = Slice.EMPTY;
   private long start;
+  private long end;
   private long dating;
 
   /** Once every unit is decided. */
@@ -53,11 +54,12 @@ final class Indexes {
         ByteSource in = own.reader();
         checkState(in.readInt() > 0, "a member has no match");
         long ownStart = in.readSigned();
-        var _ = in.readSigned();
+        long length = in.readSigned();
         long ownDating = in.readSigned();
         if (ownStart < start || (ownStart == start && ownDating < dating)) {
           outputs = own;
           start = ownStart;
+          end = ownStart + length;
           dating = ownDating;
         }
       }
@@ -72,6 +74,15 @@ final class Indexes {
 
   long start() {
     return start;
+  }
+
+  /** That of the first period, if the plan lists those. */
+  long end() {
+    return end;
+  }
+
+  long dating() {
+    return dating;
   }
 
   long localStart() {

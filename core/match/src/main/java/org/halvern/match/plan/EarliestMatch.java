@@ -21,12 +21,12 @@ record EarliestMatch(ProgramBuilder ops, Lowering lowering, Chain chain) {
   }
 
   /** The same with their local dates. */
-  int datedStarts() {
+  int datedStarts(Need need) {
     return isSearched()
         ? ops.shared(
-            lowering.starts(chain.step(0).keeping(EarliestMatch::isSwept).pattern(), true),
+            lowering.starts(chain.step(0).keeping(EarliestMatch::isSwept).pattern(), need),
             starts())
-        : lowering.starts(chain.pattern(), true);
+        : lowering.starts(chain.pattern(), need);
   }
 
   private boolean isSearched() {

@@ -6,14 +6,10 @@ import org.halvern.model.query.Pattern;
  * What a unit gives of each member.
  *
  * @param pattern whose earliest start is wanted
- * @param isDated whether its local date is too
+ * @param need how much of its local time is too
  * @param listsPeriods whether the pattern is one of periods, and all of those are wanted
  * @param mayBeRough whether the start serves only to find the member's cell of a breakdown
  * @param tellsMembers whether those who have it may be taken as the members, in place of the count
  */
 record Index(
-    Pattern pattern,
-    boolean isDated,
-    boolean listsPeriods,
-    boolean mayBeRough,
-    boolean tellsMembers) {}
+    Pattern pattern, Need need, boolean listsPeriods, boolean mayBeRough, boolean tellsMembers) {}

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Probes;
@@ -12,7 +13,10 @@ import org.halvern.model.query.Query;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 
-/** Plans a whole query: its cohort, by the {@link Planner}, and what its headers ask for. */
+/**
+ * Plans a whole query: its cohort, by the {@link Planner}, and what its headers and reports ask
+ * for.
+ */
 public final class QueryPlanner {
   private QueryPlanner() {}
 
@@ -20,10 +24,11 @@ public final class QueryPlanner {
   public static Plan plan(
       Query query,
       List<Cohort> stages,
-      Planner.Output output,
+      Planner.Output asked,
       Probes probes,
       ToDoubleFunction<Selector> eventsPerPatient) {
     query.checkDated();
+    Planner.Output output = withIndexFor(query, asked);
     boolean readsEnds = output != Planner.Output.NONE && output != Planner.Output.INDEX;
     List<Cohort> planned = new ArrayList<>();
     for (Cohort stage : stages) {
@@ -33,14 +38,31 @@ public final class QueryPlanner {
               ? stage
               : stage.mapPeriods(periods -> forStarts(periods, query)));
     }
-    return Planner.plan(
+    Plan plan =
+        Planner.plan(
             planned,
+            query.reports(),
             query.scale(),
             output,
             probes,
             selector ->
-                selector instanceof Selector.Today ? 1 : eventsPerPatient.applyAsDouble(selector))
-        .with(new Extras(query.asOf(), List.of(), Unit.NONE));
+                selector instanceof Selector.Today ? 1 : eventsPerPatient.applyAsDouble(selector));
+    return plan.with(plan.extras().asOf(query.asOf()));
+  }
+
+  /** Reports need each member's exact index, and some its local date or the periods. */
+  private static Planner.Output withIndexFor(Query query, Planner.Output asked) {
+    if (query.reports().isEmpty()) {
+      return asked;
+    }
+    if (asked.hasBreakdown()) {
+      return Planner.Output.BREAKDOWN_AND_INDEX;
+    }
+    boolean isDated =
+        asked == Planner.Output.DATED_INDEX
+            || ReportLowering.datesOf(query.reports(), query.scale()) != Leaf.Dates.NONE
+            || query.reports().stream().anyMatch(CohortReport.TimeTo.class::isInstance);
+    return isDated ? Planner.Output.DATED_INDEX : Planner.Output.INDEX;
   }
 
   /** No event is seen after the day of AS OF, so clipping to that day takes no start away. */

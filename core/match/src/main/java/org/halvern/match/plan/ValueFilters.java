@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
@@ -36,6 +37,17 @@ final class ValueFilters implements Guard.Parts {
     return Selectors.of(cohort).stream().anyMatch(Selector.Compared.class::isInstance)
         ? new ValueFilters(scale == TimeScale.BY_DAY).cohort(cohort)
         : cohort;
+  }
+
+  /** The same of the steps that a report reads. */
+  static CohortReport in(CohortReport report, TimeScale scale) {
+    var filters = new ValueFilters(scale == TimeScale.BY_DAY);
+    return switch (report) {
+      case CohortReport.Row(String name, Guard guard) ->
+          new CohortReport.Row(name, guard.map(filters));
+      case CohortReport.TimeTo(String name, Pattern outcome, long today) ->
+          new CohortReport.TimeTo(name, filters.term(outcome), today);
+    };
   }
 
   private Cohort cohort(Cohort cohort) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.IntStream;
+import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Reply;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Sets;
@@ -25,7 +26,9 @@ final class Probing {
 
   private Probing() {}
 
-  static Reply.Probed answer(Probes probes, Request request, Timelines timelines, Workers workers) {
+  static Reply.Probed answer(
+      Plan plan, Request request, Scope scope, Timelines timelines, Workers workers) {
+    Probes probes = plan.probes();
     IntArrayList asked = new IntArrayList();
     Sets.read(request.probes().reader(), probes.events().size(), asked);
     int count = asked.size() + (request.census() ? probes.units().size() : 0);
@@ -50,7 +53,10 @@ final class Probing {
     return new Reply.Probed(
         IntStream.range(0, found.length).filter(i -> found[i]).mapToObj(asked::get).toList(),
         List.copyOf(units),
-        request.census() ? Times.startOfDay(timelines.latestTime()) : -FOREVER);
+        request.census() ? Times.startOfDay(timelines.latestTime()) : -FOREVER,
+        request.census() && !plan.extras().covered().isEmpty()
+            ? CodeCoverage.of(plan, timelines, scope.wholeSiteWithout(request.withdrawn()), workers)
+            : List.of());
   }
 
   private static boolean isFound(Selector probe, Threshold threshold, Timelines timelines) {

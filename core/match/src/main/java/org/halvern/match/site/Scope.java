@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.ByteSink;
+import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Sections;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.Slice;
@@ -37,6 +38,15 @@ final class Scope {
   /** By rank. */
   int[] ordinals(int range) {
     return view.lists()[fromRange + range];
+  }
+
+  /** The whole site's ordinals, less those of some ranges and ranks. */
+  long[] wholeSiteWithout(Slice rangesAndRanks) {
+    long[] without = Bits.none(sitePatients);
+    for (ByteSource in = rangesAndRanks.reader(); in.remaining() > 0; ) {
+      Bits.set(without, view.lists()[in.readInt()][in.readInt()]);
+    }
+    return Bits.andNot(Bits.all(sitePatients), without);
   }
 
   /**

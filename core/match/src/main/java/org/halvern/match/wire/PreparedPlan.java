@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
@@ -147,8 +148,11 @@ public final class PreparedPlan {
     return plan.program();
   }
 
+  /** That of the reports follows those of the cohort. */
   public Unit unit(int unit) {
-    return plan.units().get(unit);
+    return unit == plan.units().size()
+        ? Objects.requireNonNull(plan.extras().reporting()).unit()
+        : plan.units().get(unit);
   }
 
   public Form form(int unit, Ask ask) {

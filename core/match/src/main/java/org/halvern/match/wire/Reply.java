@@ -39,10 +39,18 @@ public record Reply(
   /**
    * @param found the probes of events that some event passes
    * @param latestTime rounded down to a day
+   * @param coverage with a census, one for each code that the plan covers
    */
-  public record Probed(List<Integer> found, List<StoredUnit> units, long latestTime) {
-    public static final Probed NOTHING = new Probed(List.of(), List.of(), -FOREVER);
+  public record Probed(
+      List<Integer> found, List<StoredUnit> units, long latestTime, List<Covered> coverage) {
+    public static final Probed NOTHING = new Probed(List.of(), List.of(), -FOREVER, List.of());
   }
+
+  /**
+   * @param fingerprint of those patients, by their numbers at the site; 0 unless the plan asks
+   * @param firstMonth the first steady one of the {@link org.halvern.model.Months}, or 0 for none
+   */
+  public record Covered(long patients, long fingerprint, int firstMonth, int lastMonth) {}
 
   public record StoredUnit(int probe, String unit, String code) {}
 }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param salt makes the keys of codes differ from one query to the next
  * @param probes the plan's probes of events that are to be answered, as a {@link Sets set}
  * @param census whether its other probes are
+ * @param withdrawn for a census with coverage: the range and rank of each patient to leave out
  * @param opening whether it is the first round
  */
 public record Request(
@@ -23,6 +24,7 @@ public record Request(
     long salt,
     Slice probes,
     boolean census,
+    Slice withdrawn,
     boolean opening,
     List<Question> questions) {
   /**
@@ -46,6 +48,7 @@ public record Request(
         salt,
         probes,
         census,
+        withdrawn,
         opening,
         questions);
   }

@@ -96,7 +96,20 @@ public final class Selectors {
     };
   }
 
+  public static CohortReport rewrite(CohortReport report, UnaryOperator<Selector> change) {
+    return switch (report) {
+      case CohortReport.Row(String name, Guard guard) ->
+          new CohortReport.Row(name, guard.map(rewriting(change)));
+      case CohortReport.TimeTo(String name, Pattern outcome, long today) ->
+          new CohortReport.TimeTo(name, rewrite(outcome, change), today);
+    };
+  }
+
   private static Pattern rewrite(Pattern pattern, UnaryOperator<Selector> change) {
+    return rewriting(change).term(pattern);
+  }
+
+  private static Guard.Parts rewriting(UnaryOperator<Selector> change) {
     return new Guard.Parts() {
       @Override
       public Selector selector(Selector term) {
@@ -107,7 +120,7 @@ public final class Selectors {
       public Pattern term(Pattern term) {
         return Patterns.map(term, this);
       }
-    }.term(pattern);
+    };
   }
 
   private static <T> List<T> map(List<T> items, UnaryOperator<T> change) {

@@ -1,7 +1,7 @@
 package org.halvern.gateway.notes;
 
+import static org.halvern.model.Months.STEADY_SHARE;
 import static org.halvern.node.summaries.Trends.RECENT_MONTHS;
-import static org.halvern.node.summaries.Trends.STEADY_SHARE;
 
 import java.util.Arrays;
 import java.util.HashSet;

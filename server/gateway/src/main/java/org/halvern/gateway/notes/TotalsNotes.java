@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.language.CodeUses;
 import org.halvern.language.CodeUses.Code;
+import org.halvern.model.Months;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
@@ -74,7 +75,7 @@ public final class TotalsNotes {
     }
     Stream.of(silentCodes(stopped), lackingCodes())
         .forEach(kind -> kind.distinct().limit(MOST_OF_A_KIND).forEach(notes::add));
-    if (!isShiftedIntoTheFuture()) {
+    if (uses.asOf() >= Times.startOfFuture(now) && !isShiftedIntoTheFuture()) {
       addFuture(Times.startOfFuture(now) / Times.SECONDS_PER_DAY, notes);
     }
     if (uses.readsAge() || showsAges) {
@@ -116,7 +117,7 @@ public final class TotalsNotes {
                     .map(
                         site ->
                             "at site %s after %s"
-                                .formatted(site.getKey(), Trends.named(site.getValue())))
+                                .formatted(site.getKey(), Months.named(site.getValue())))
                     .toList()));
   }
 
@@ -163,7 +164,7 @@ public final class TotalsNotes {
     }
     if (!found.isEmpty()) {
       notes.add(
-          "Some events with %s are dated after today. They count like any other, so one may be a patient's LAST. UNTIL leaves them out."
+          "Some events with %s are dated after today. They count like any other, so one may be a patient's LAST. AS OF TODAY; leaves them out."
               .formatted(listed(found)));
     }
   }

@@ -22,12 +22,13 @@ import org.halvern.gateway.flow.Progress;
 import org.halvern.gateway.flow.Rounds;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Merge;
+import org.halvern.match.merge.NewMembers;
 import org.halvern.match.merge.Part;
-import org.halvern.match.merge.Sites;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.Workers;
 import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.rpc.RpcClient;
@@ -119,7 +120,7 @@ public final class Merger {
     return merging.findings;
   }
 
-  private final class Merging implements Sites, Workers {
+  private final class Merging implements Workers {
     private final Setting setting;
     private final Rounds rounds;
     private final LongConsumer keep;
@@ -140,22 +141,28 @@ public final class Merger {
     void run(Part part) {
       merges.incrementAndGet();
       try (memory) {
-        Merge merge =
-            new Merge(
-                setting.plan(),
-                setting.snapshot(),
-                setting.directory().join(),
-                this,
-                this,
-                CHOOSER,
-                System::nanoTime);
-        findings.complete(merge.run(part));
+        Setting earlier = setting.earlier();
+        findings.complete(
+            earlier == null
+                ? merge(setting).run(part)
+                : NewMembers.of(merge(earlier), merge(setting), part));
         event.commit();
       } catch (Throwable failure) {
         findings.completeExceptionally(Failures.unwrap(failure));
       } finally {
         merges.decrementAndGet();
       }
+    }
+
+    private Merge merge(Setting of) {
+      return new Merge(
+          of.plan(),
+          of.snapshot(),
+          of.directory().join(),
+          requests -> ask(of.snapshot(), requests),
+          this,
+          CHOOSER,
+          System::nanoTime);
     }
 
     @Override
@@ -174,8 +181,7 @@ public final class Merger {
       }
     }
 
-    @Override
-    public Map<String, Slice> ask(Map<String, Slice> requests) {
+    private Map<String, Slice> ask(Snapshot snapshot, Map<String, Slice> requests) {
       long bytes = requests.values().stream().mapToLong(Slice::size).sum();
       requests.values().forEach(request -> SiteCalls.checkSize(request.size()));
       if (!charge(HEAP_PER_REQUEST_BYTE * bytes)) {
@@ -187,19 +193,27 @@ public final class Merger {
               requests.keySet(),
               bytes,
               (replica, call, progress) ->
-                  call(replica, call, requireNonNull(requests.get(call.site())), progress));
+                  call(
+                      snapshot,
+                      replica,
+                      call,
+                      requireNonNull(requests.get(call.site())),
+                      progress));
       var _ = findings.whenComplete((_, _) -> round.cancel(false));
       return Maps.transformValues(round.join(), served -> Slices.of(served.reply.getReply()));
     }
 
     private CompletableFuture<Served> call(
-        NodeConfig replica, Rounds.Call call, Slice request, Consumer<Progress> progress) {
+        Snapshot snapshot,
+        NodeConfig replica,
+        Rounds.Call call,
+        Slice request,
+        Consumer<Progress> progress) {
       SiteCallEvent traced = trace(replica, call, request);
       SummaryCall envelope =
           SummaryCall.newBuilder()
               .setSite(call.site())
-              .setVersion(
-                  SiteCalls.encode(requireNonNull(setting.snapshot().sites().get(call.site()))))
+              .setVersion(SiteCalls.encode(requireNonNull(snapshot.sites().get(call.site()))))
               .setPatienceMillis(
                   call.hasAlternative() ? FIRST_VERSION_WAIT_MILLIS : LATER_VERSION_WAIT_MILLIS)
               .setAgeMicros(NANOSECONDS.toMicros(call.priority().ageNanos()))

@@ -85,6 +85,9 @@ public record PartService(
     snapshot
         .sites()
         .forEach((site, version) -> call.putSites(site, SiteCalls.encode(version).toByteString()));
+    if (setting.earlier() != null) {
+      call.setEarlier(encode(setting.earlier(), assignment));
+    }
     return call.build();
   }
 
@@ -105,11 +108,16 @@ public record PartService(
 
   private byte[] merge(PartCall asked, RpcCall call) throws InvalidProtocolBufferException {
     try (MemoryBudget.Account memory = budget.open()) {
-      memory.charge(HEAP_PER_PLAN_BYTE * PreparedPlan.recordBytesIn(Slices.of(asked.getPlan())));
+      memory.charge(HEAP_PER_PLAN_BYTE * planBytes(asked));
       return merge(asked, call, bytes -> memory.charge(HEAP_PER_MEMBER_BYTE * bytes));
     } catch (Refusal refusal) {
       throw declined(refusal);
     }
+  }
+
+  private static long planBytes(PartCall asked) {
+    return PreparedPlan.recordBytesIn(Slices.of(asked.getPlan()))
+        + (asked.hasEarlier() ? planBytes(asked.getEarlier()) : 0);
   }
 
   /**
@@ -155,7 +163,8 @@ public record PartService(
         asked.getSalt(),
         snapshot,
         directories.covering(snapshot, MOST_WAIT_FOR_DIRECTORY),
-        Deadline.after(call.timeLeft()));
+        Deadline.after(call.timeLeft()),
+        asked.hasEarlier() ? setting(asked.getEarlier(), call) : null);
   }
 
   private static void tell(RpcCall call, Progress progress) {

@@ -7,6 +7,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.halvern.model.Months;
 import org.halvern.node.summaries.Trend;
 import org.halvern.node.summaries.Trends;
 
@@ -96,14 +97,7 @@ final class MonthlyTotals {
     }
     int[] months = used.toArray();
     Arrays.sort(months);
-    long[] sizes = Arrays.stream(months).mapToLong(month -> events[month]).sorted().toArray();
-    int least = sizes.length - fullestMonths;
-    double median =
-        (sizes[least + fullestMonths / 2] + sizes[least + (fullestMonths - 1) / 2]) / 2.0;
-    int[] steady =
-        Arrays.stream(months)
-            .filter(month -> events[month] * Trends.STEADY_SHARE >= median)
-            .toArray();
+    int[] steady = Months.steady(months, month -> events[month], fullestMonths);
     int last = steady[steady.length - 1];
     trend
         .setFirstMonth(steady[0])
@@ -141,7 +135,7 @@ final class MonthlyTotals {
     IntToLongFunction crowded =
         month -> month < events.length && crowdSizes[month] >= crowd ? events[month] : 0;
     return IntStream.rangeClosed(last + 1, last + Trends.RECENT_MONTHS).mapToLong(crowded).sum()
-            * Trends.STEADY_SHARE
+            * Months.STEADY_SHARE
         < IntStream.range(0, Trends.RECENT_MONTHS)
             .map(back -> last - back)
             .mapToLong(crowded)

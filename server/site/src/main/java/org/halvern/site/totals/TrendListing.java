@@ -9,10 +9,10 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.halvern.model.Background;
+import org.halvern.model.Months;
 import org.halvern.model.Times;
 import org.halvern.node.summaries.SiteTrends;
 import org.halvern.node.summaries.Trend;
-import org.halvern.node.summaries.Trends;
 import org.halvern.storage.CodeUsage;
 import org.halvern.storage.CodeVisitor;
 import org.halvern.storage.StoreView;
@@ -65,7 +65,7 @@ final class TrendListing implements CodeVisitor {
   private TrendListing(int patients, long now, long mostBytes, Consumer<CodeUsage> usages) {
     this.usages = usages;
     future = Times.startOfFuture(now);
-    Arrays.setAll(monthsOfDaysAgo, days -> Trends.monthOf(future - 1 - days * SECONDS_PER_DAY));
+    Arrays.setAll(monthsOfDaysAgo, days -> Months.of(future - 1 - days * SECONDS_PER_DAY));
     ofCode = new MonthlyTotals(monthsOfDaysAgo[0]);
     ofSite = new MonthlyTotals(monthsOfDaysAgo[0]);
     lastCodes = new int[patients];
@@ -80,8 +80,7 @@ final class TrendListing implements CodeVisitor {
     futureEvents += time < future ? 0 : 1;
     if (time < future) {
       int daysAgo = (int) ((future - 1 - time) / SECONDS_PER_DAY);
-      ofCode.add(
-          daysAgo < DAYS_LOOKED_UP ? monthsOfDaysAgo[daysAgo] : Trends.monthOf(time), patient);
+      ofCode.add(daysAgo < DAYS_LOOKED_UP ? monthsOfDaysAgo[daysAgo] : Months.of(time), patient);
     } else {
       futureDays.add(patient, (int) (time / SECONDS_PER_DAY));
     }

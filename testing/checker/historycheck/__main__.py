@@ -43,6 +43,7 @@ def _run(options: argparse.Namespace) -> bool:
         options.ledger_losses,
         options.traps,
         options.lacks,
+        options.withdrawals,
     )
     return _conclude(run(settings), options.out, options.keep_history)
 
@@ -56,6 +57,7 @@ def _long(options: argparse.Namespace) -> bool:
         words += ["--finales", 1, "--no-keep-history", "--lacks", *options.lacks]
         words += ["--slips", options.slips, "--ledger-losses", options.ledger_losses, "--traps", options.traps]
         words += ["--tls"] * (seed % 2 == 0) + ["--acts"] * (seed // 2 % 2)
+        words += ["--withdrawals"] * (not options.lacks)
         done = subprocess.run([sys.executable, "-m", "historycheck", *map(str, words)], capture_output=True, text=True)
         outcome = done.stdout[max(done.stdout.find("VIOLATED"), 0) :] if done.returncode else f"seed {seed}: passed\n"
         print(outcome + done.stderr, end="", flush=True)
@@ -143,6 +145,7 @@ def _parser() -> argparse.ArgumentParser:
     one.add_argument("--slips", type=int, default=0, help="mistakes of an operator, besides the faults")
     one.add_argument("--ledger-losses", type=int, default=0, help="losses of most of the ledger's disks, likewise")
     one.add_argument("--traps", type=int, default=0, help="faults aimed at how data has been lost, likewise")
+    one.add_argument("--withdrawals", action="store_true", help="also withdraw and erase some patients")
     one.add_argument("--tls", action="store_true")
     one.add_argument(
         "--kinds",

@@ -112,6 +112,30 @@ class Withdrawal(Call):
 
 
 @dataclass
+class Consent:
+    """One request to `hide` patients, to `undo` that, or to `erase` them."""
+
+    order: str
+    patients: list[str]
+    start: float
+    end: float
+    status: int
+
+
+@dataclass
+class RollCall:
+    """The volunteers whom an answer lists. If `torn`, it asked for those with only one of their two events."""
+
+    start: float
+    end: float
+    snapshot: str
+    sites: list[str]
+    torn: bool
+    complete: bool
+    members: list[str]
+
+
+@dataclass
 class Query:
     number: int
     tree: Json
@@ -304,6 +328,8 @@ Record = (
     | Write
     | Attempt
     | Withdrawal
+    | Consent
+    | RollCall
     | Query
     | Answer
     | Export

@@ -36,6 +36,14 @@ class Names:
     def code(self, name: str) -> str:
         return f"{self.tag.upper()}:{name}"
 
+    @property
+    def volunteers(self) -> list[str]:
+        """The patients who withdraw. They have only consent codes, which no other query names."""
+        return [self.patient(f"v{number}") for number in range(12)]
+
+    def consent_code(self, name: str) -> str:
+        return f"CONSENT-{self.tag}:{name}"
+
     def marker_patient(self, write: int) -> str:
         return f"{self.tag}m{write % MARKER_PATIENTS}"
 

@@ -7,6 +7,7 @@ from ..history import OPEN, Act, Answer, Export, Finding, History, Json, LedgerL
 from ..names import iso, seconds_of, writes_in
 from ..queries import MIXED_CODE, TYPO_CODE, codes_in
 from .bruteforce import attrition_stages
+from .consents import ConsentJudge
 from .contents import Contents, SiteContents
 from .counts import is_refused_as_rare, shows
 from .eras import was_cut_off
@@ -25,7 +26,8 @@ class AnswerJudge:
         self._queries = {query.number: query for query in history.all(Query)}
         self._losses = history.all(LedgerLoss)
         self._rarity = Rarity(history)
-        self._blurred: dict[tuple[int, int | None, frozenset[str]], Answer] = {}
+        self._blurred: dict[tuple[int, int | None, frozenset[str], frozenset[str]], Answer] = {}
+        self._consents = ConsentJudge(history)
         self._incomplete = IncompleteJudge(history, seen, self._contents)
 
     def check(self) -> Iterator[Finding]:
@@ -118,10 +120,15 @@ class AnswerJudge:
             yield "unmatched-codes", f"it lists {listed}"
 
     def _check_noise(self, answer: Answer, tree: Json) -> Iterator[tuple[str, str]]:
-        if answer.body.get("blurred"):
+        if (
+            answer.body.get("blurred")
+            and (hidden := self._consents.hidden_throughout(answer.start, answer.end)) is not None
+        ):
             # A key that is lost takes with it every token that could have compared the two.
             keys = sum(loss.applied < answer.end and not loss.kept_key for loss in self._losses)
-            first = self._blurred.setdefault((keys, answer.query, frozenset(self._contents.cohort(tree))), answer)
+            first = self._blurred.setdefault(
+                (keys, answer.query, frozenset(self._contents.cohort(tree)), hidden), answer
+            )
             self._counts["blurred counts asked again over the same members"] += first is not answer
             if first.body["count"] != answer.body["count"]:
                 yield "blurred-says-so", f"the same members gave {first.body['count']}, then {answer.body['count']}"
@@ -176,7 +183,8 @@ class AnswerJudge:
         for export in sorted(exports, key=lambda export: export.body["version"]):
             self._counts["exports"] += 1
             sites[export.site].move_to(export.body["version"])
-            events, expected = exported_events(export), sites[export.site].live()
+            events = [event for event in exported_events(export) if not self._consents.may_be_erased(event.patient)]
+            expected = {event for event in sites[export.site].live() if not self._consents.may_be_erased(event.patient)}
             where = f"export of {export.body['snapshot']} by {export.node}"
             if set(events) != expected:
                 extra, lacking = list(set(events) - expected), list(expected - set(events))

@@ -187,18 +187,26 @@ class AvailabilityJudge:
 
     def _is_refused_without_cause(self, answer: Answer) -> bool:
         """A restarted ledger trusts issued tokens only once it has heard from half of the sites."""
-        unheard = (self._outages.may_be_unconfirmed(site, answer.start, answer.end) for site in self._sites)
         is_refused = answer.status == 503 and "snapshot" not in answer.body
         return is_refused and not (
-            "trusts issued tokens" in answer.body.get("error", "") and 2 * sum(unheard) > len(self._sites)
+            "trusts issued tokens" in answer.body.get("error", "") and self._are_most_unheard(answer)
         )
+
+    def _are_most_unheard(self, answer: Answer) -> bool:
+        unheard = (self._outages.may_be_unconfirmed(site, answer.start, answer.end) for site in self._sites)
+        return 2 * sum(unheard) > len(self._sites)
 
     def _may_be_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.start < answer.end
         return after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ())
 
     def _may_wait(self, site: str, answer: Answer) -> bool:
-        """True if the site has an open correction with another, which may have completed it unknown to the ledger."""
+        """True if the site has an open correction with another, which may have completed it unknown to the ledger.
+
+        All sites wait while a restarted ledger has heard too few of them to know who has withdrawn.
+        """
+        if set(self._sites_of(answer)) <= set(answer.body["missingSites"]) and self._are_most_unheard(answer):
+            return True
         parts = (
             fate.write
             for fate in self._seen.by_site[site]

@@ -10,6 +10,7 @@ from ..history import Act, Aftermath, Command, Export, Fault, Finding, History, 
 from .access import check_audit_trail, check_revocations
 from .answers import AnswerJudge
 from .availability import AvailabilityJudge, check_aftermath, check_clients
+from .consents import ConsentJudge
 from .counts import check_privacy
 from .eras import eras, is_leaving
 from .errors import check_error_codes, check_second_starts, check_statuses, check_surges
@@ -62,6 +63,7 @@ def judge(history: History) -> Verdict:
     verdict.findings += check_second_starts(history)
     verdict.findings += check_surges(history)
     verdict.findings += check_revocations(history)
+    verdict.findings += ConsentJudge(history).check(verdict.counts)
     verdict.findings += check_audit_trail(history)
     if history.header.faults_known:
         verdict.findings += AvailabilityJudge(history, seen, verdict.timings).check()

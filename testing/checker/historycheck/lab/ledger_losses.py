@@ -93,6 +93,8 @@ class _Loss:
         late_part = writers.begin_correction(*random.choice([(first, last), (last, first)]), True, random)
         if token:
             scene.recorder.admin.revoke(token, random)
+        if scene.recorder.consents:
+            scene.recorder.consents.change_all(random)
         scene.nodes.kill(scene.replicas(self._down[:1]))
         complete()
         return [complete, late_part]

@@ -37,6 +37,7 @@ class Settings:
     ledger_losses: int
     traps: int
     lacks: list[str]
+    withdrawals: bool
 
 
 def run(settings: Settings) -> History:
@@ -100,7 +101,7 @@ def _exercise(
         cluster, history, settings.seed, True, settings.pace, settings.lacks, settings.layout.later_site
     )
     nemesis = Nemesis(nodes, history, recorder, foreign)
-    recorder.start(one_vocabulary=settings.ledger_losses > 0)
+    recorder.start(one_vocabulary=settings.ledger_losses > 0, withdrawals=settings.withdrawals)
     try:
         whole = all(map(nemesis.run, episodes))
     except BaseException:

@@ -18,6 +18,7 @@ from ..judge.eras import eras, may_be_asked
 from ..judge.visibility import Visibility
 from ..names import censuses_for
 from .admin import Admin
+from .consents import Consents
 from .flood import Flood
 from .readers import Readers
 from .researchers import Researcher
@@ -58,8 +59,9 @@ class Recorder:
         self.readers = Readers(cluster, history, self.writers)
         self.admin = Admin(cluster, history, self.writers.give_up)
         self.flood = Flood(cluster, history, self.writers, self.readers)
+        self.consents: Consents | None = None
 
-    def start(self, one_vocabulary: bool = False) -> None:
+    def start(self, one_vocabulary: bool = False, withdrawals: bool = False) -> None:
         """A ledger that is lost may use a vocabulary's number again, so such a run keeps to one."""
         writers, readers = self.writers, self.readers
         self.admin.keeps_one_vocabulary = one_vocabulary
@@ -71,6 +73,9 @@ class Recorder:
             self.admin.load_vocabulary(self._random)
         for query in readers.queries[:10]:
             readers.ask(query, self._random)
+        if withdrawals:
+            self.consents = Consents(self._cluster, self._history, writers)
+            self.consents.enrol(self._random)
         has_sources = "sources" not in self._history.header.lacks
         self._history.mark("load-start")
         self.every(writers.probe, _PROBES_PER_SITE_SECOND * len(writers.sites), at_once=50 * len(writers.sites))
@@ -99,6 +104,9 @@ class Recorder:
         ]:
             if per_second:
                 self.every(turn, per_second * self._pace, at_once)
+        if self.consents:
+            self.every(self.consents.change, 0.3 * self._pace, 2)
+            self.every(self.consents.call_roll, 4 * self._pace, 30)
         self._spawn(self._watch_machine)
         if not self._history.header.faults_known:
             for node in self._cluster.nodes_of(writers.sites):

@@ -26,6 +26,7 @@ import org.halvern.cli.admin.SnapshotsCommand;
 import org.halvern.cli.admin.StatusCommand;
 import org.halvern.cli.admin.TokenCommand;
 import org.halvern.cli.admin.UpCommand;
+import org.halvern.cli.admin.WithdrawCommand;
 import org.halvern.cli.bench.BenchCommand;
 import org.halvern.cli.bench.GenerateCommand;
 import org.halvern.cli.common.ExitCode;
@@ -83,6 +84,7 @@ public final class Halvern {
           AcceptLossCommand.class,
           RebuildLedgerCommand.class,
           SnapshotsCommand.class,
+          WithdrawCommand.class,
           TokenCommand.class,
           AuditCommand.class,
           ArchiveAuditCommand.class,

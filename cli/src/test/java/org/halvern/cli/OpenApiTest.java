@@ -218,6 +218,7 @@ class OpenApiTest {
     call(200, "site", "DELETE", "/v1/sources/lab?" + generationOfLab(), null);
     call(200, "site", "GET", "/v1/export", null);
     call(200, "site", "GET", "/v1/backup", null);
+    call(200, "site", "GET", "/v1/withdrawals", null);
   }
 
   private String useAGateway() throws Exception {
@@ -257,6 +258,19 @@ class OpenApiTest {
     call(200, "ledger", "GET", "/v1/admin/ledger", null);
     call(200, "ledger", "DELETE", "/v1/admin/pins/" + snapshot, null);
     call(200, "ledger", "POST", "/v1/admin/expire", Map.of());
+    call(
+        200,
+        "ledger",
+        "POST",
+        "/v1/admin/withdrawals",
+        Map.of("patients", List.of("gone"), "erase", true));
+    call(
+        409,
+        "ledger",
+        "POST",
+        "/v1/admin/withdrawals",
+        Map.of("patients", List.of("gone"), "undo", true));
+    call(200, "ledger", "GET", "/v1/admin/withdrawals", null);
     call(200, "ledger", "PUT", "/v1/admin/sites/a", null);
     call(409, "ledger", "POST", "/v1/admin/sites/a/accept-loss", null);
     String counts = IssuedTokens.PREFIX + ClusterDirectory.newSecret();

@@ -74,8 +74,9 @@ record DataSetLoad(
                     Strings.nullToEmpty(replaced),
                     kept)));
       }
-      PatientIdCheck ids =
-          closer.register(new PatientIdCheck(client, sites.getFirst(), idsOf(shares.getFirst())));
+      PatientIds choice = idsOf(shares.getFirst());
+      kept.noteIds(choice, sites.getFirst());
+      PatientIdCheck ids = closer.register(new PatientIdCheck(client, sites.getFirst(), choice));
       Intake intake;
       try {
         String dealing = sites.size() == 1 ? "" : seed + " " + sites;

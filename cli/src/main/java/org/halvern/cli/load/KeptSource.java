@@ -22,7 +22,9 @@ import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Refusal;
+import org.halvern.model.Texts;
 import org.jspecify.annotations.Nullable;
 
 /** A source's kept rows, set against what its sites have. One command at a time has it. */
@@ -30,7 +32,11 @@ final class KeptSource implements Closeable {
   /** In place of a site's name. */
   private static final String DEALT = "_dealt";
 
-  private static final String FORMAT = "format";
+  static final String FORMAT = "format";
+
+  /** What the site puts before each patient id, if they are its own. */
+  static final String ID_PREFIX = "prefix of ids";
+
   private static final String DEAL = "deal";
   private static final String EMPTY_AT = "empty at ";
   private static final String CHANGE_AT = "followed change at ";
@@ -195,6 +201,10 @@ final class KeptSource implements Closeable {
                 + " --replace; later ones may then be deltas again. If this is another system's data,"
                 + " give it its own --source")
             .formatted(path, site.site(), site.name()));
+  }
+
+  void noteIds(PatientIds choice, String site) {
+    notes.put(ID_PREFIX, choice == PatientIds.LOCAL ? Texts.LOCAL_PREFIX + site + ":" : "");
   }
 
   /** What the site is told. */

@@ -77,9 +77,15 @@ public final class LoadCommand extends HalvernCommand {
               client, cluster.directory().sourcesDir(), sites, deal, seed, source, out(), err());
       var eventFiles =
           new EventFileLoad(client, hasty, site, source, written.notation(), out(), err());
+      var purge = new KeptRowsPurge(client, cluster.directory().sourcesDir(), sites.getFirst());
+      purge.run();
       for (Input input : source.isOneVersion() ? inputs.subList(0, 1) : inputs) {
         switch (input) {
-          case DataSet data -> dataSets.run(data, written.notation(), visitFile);
+          case DataSet data -> {
+            dataSets.run(data, written.notation(), visitFile);
+            // It may have brought erased patients back.
+            purge.run();
+          }
           case Input.EventFile(Path file) ->
               eventFiles.run(source.isOneVersion() ? files : List.of(file));
         }

@@ -19,6 +19,7 @@ import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.client.ReportResult;
+import org.halvern.client.WithdrawalsClient;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
@@ -27,6 +28,7 @@ import org.halvern.language.ParsedQuery;
 import org.halvern.language.SavedTexts;
 import org.halvern.model.Refusal;
 import org.halvern.model.Vocabulary;
+import org.halvern.model.Withdrawals;
 import org.halvern.reference.Reference;
 import org.halvern.reference.ReportSums;
 import org.jspecify.annotations.Nullable;
@@ -197,9 +199,13 @@ public final class VerifyCommand extends HalvernCommand {
       ProgressDisplay progress) {
     try (var export = client.export(site, snapshotId, HalvernClient.ExportFormat.BINARY);
         var events = new EventStreamReader(new BufferedInputStream(export.body(), 1 << 16))) {
+      // An export still has the withdrawn patients who are not erased.
+      Withdrawals withdrawn = new WithdrawalsClient(client).listAt(site);
       events.transferTo(
           event -> {
-            sink.write(DerivedTags.unmarked(event).heldBy(site));
+            if (!withdrawn.hides(event.patient())) {
+              sink.write(DerivedTags.unmarked(event).heldBy(site));
+            }
             exportedEvents.increment();
             progress.add(1);
           });

@@ -33,6 +33,9 @@ public record Details(
   public static final Details NONE =
       new Details(0, false, 0, null, Bound.EXACT, ImmutableSortedMap.of(), "", List.of(), "");
 
+  /** Those of the retraction that stands for a correction of an erased patient. */
+  public static final Details ERASED = NONE.withTags(ImmutableSortedMap.of("erased", "yes"));
+
   private static final int OBJECTS_BYTES = 200;
   private static final int STRING_BYTES = 48;
 

@@ -53,10 +53,15 @@ public record Event(
 
   /** Whether the two are copies of one revision; see {@link Details#agreeWith}. */
   public boolean sameContent(Event other) {
-    if (deleted && other.deleted) {
+    if ((deleted && other.deleted) || isErased() || other.isErased()) {
       return id.equals(other.id) && revision == other.revision;
     }
     return with(other.details).equals(other) && details.agreeWith(other.details, revision);
+  }
+
+  /** Nobody knows any more what it said, so any copy of its revision is a repeat. */
+  private boolean isErased() {
+    return deleted && details.tags().equals(Details.ERASED.tags());
   }
 
   public Event withId(String newId) {

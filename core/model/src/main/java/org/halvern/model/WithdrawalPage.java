@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** One range's entries of {@link Withdrawals}, in the order of their keys. Immutable. */
 final class WithdrawalPage {
@@ -86,13 +87,23 @@ final class WithdrawalPage {
   }
 
   WithdrawalPage beyond(WithdrawalPage other) {
-    var higher = new LongArrayList();
-    for (int at = 0; at < entries.length && digest != other.digest; at += WIDTH) {
-      if (entries[at + STATE] > other.stateOf(entries[at], entries[at + 1])) {
-        higher.add(entries, at, WIDTH);
+    return digest == other.digest
+        ? EMPTY
+        : where(at -> entries[at + STATE] > other.stateOf(entries[at], entries[at + 1]));
+  }
+
+  WithdrawalPage erasures() {
+    return where(at -> (entries[at + STATE] & ERASED) != 0);
+  }
+
+  private WithdrawalPage where(IntPredicate isKeptAt) {
+    var kept = new LongArrayList();
+    for (int at = 0; at < entries.length; at += WIDTH) {
+      if (isKeptAt.test(at)) {
+        kept.add(entries, at, WIDTH);
       }
     }
-    return new WithdrawalPage(higher.toArray());
+    return new WithdrawalPage(kept.toArray());
   }
 
   int erasedAmong(WithdrawalPage other) {

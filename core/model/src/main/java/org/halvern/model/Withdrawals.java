@@ -140,9 +140,21 @@ public final class Withdrawals {
     return byRange(range -> pages.get(range).beyond(other.pages.get(range)));
   }
 
+  /** Just the erased. */
+  public Withdrawals erasures() {
+    return byRange(range -> pages.get(range).erasures());
+  }
+
   /** This list, but with the other's entries in these ranges. */
   public Withdrawals withRangesOf(Withdrawals other, List<Integer> ranges) {
     return byRange(range -> (ranges.contains(range) ? other : this).pages.get(range));
+  }
+
+  /** For a query whose list lacks patients whom a site has erased. It must start again. */
+  public static Refusal erasedMeanwhile() {
+    return new Refusal(
+        ErrorCode.ERASED_MEANWHILE,
+        "patients were erased while the query ran; ask again, and if this lasts, see \"halvern status\"");
   }
 
   public Id id() {

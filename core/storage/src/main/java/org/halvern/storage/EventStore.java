@@ -29,6 +29,7 @@ import org.halvern.storage.state.Tail;
 import org.halvern.storage.state.Visibility;
 import org.halvern.storage.write.LiveBatch;
 import org.halvern.storage.write.OldSpellings;
+import org.halvern.storage.write.Purge;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -51,11 +52,14 @@ public final class EventStore implements AutoCloseable {
   private final PatientTable patients = new PatientTable();
   private final IdGroups idGroups;
   private final PendingSegments pendingSegments = new PendingSegments();
-  private final ReadCache cache;
+
   private final Maintenance maintenance;
 
   private final PatientFiles patientFiles;
   private long lastFullTailNanos = System.nanoTime();
+
+  /** A purge replaces it, since it changes what old versions hold. */
+  private volatile ReadCache cache;
 
   private EventStore(Path folder, StoreOptions options, StoreHead head) {
     this.folder = folder;
@@ -269,6 +273,24 @@ public final class EventStore implements AutoCloseable {
     return maintenance.erase(layer -> Leftovers.holdsDead(layer, head.retention(), source, deadBy));
   }
 
+  /** Takes the patients out of every version, and returns how many rows they had. */
+  public long purge(long stamp, RoaringBitmap patients) {
+    synchronized (head) {
+      var purge = new Purge(head.state().at(stamp), patients);
+      head.publish(purge.apply());
+      head.lastRemoval = stamp;
+      cache = new ReadCache(options.cacheBytes());
+      return purge.removed();
+    }
+  }
+
+  /**
+   * Rewrites the files that hold purged rows. Returns whether none is left; if not, call it again.
+   */
+  public boolean erasePurged() {
+    return maintenance.erase(Purge::hasLeftRowsIn);
+  }
+
   /** All that was applied so far, for a checkpoint. This touches no disk. The caller closes it. */
   public FrozenStore freeze() {
     return new FrozenStore(head, patientFiles, patients.freeze(), folder, options.segmentRows());
@@ -291,6 +313,8 @@ public final class EventStore implements AutoCloseable {
    * parts. It is cheap to open, and must be closed.
    */
   public StoreView view(long position, List<Long> waitingParts) {
+    // In this order, what was read before a purge never enters the cache that follows it.
+    ReadCache current = cache;
     StoreHead.Pin pin = head.pin();
     if (position < pin.state.horizon()) {
       pin.close();
@@ -298,7 +322,7 @@ public final class EventStore implements AutoCloseable {
     }
     Stamps waiting = Stamps.of(waitingParts.stream().mapToLong(Long::longValue));
     return new StoreView(
-        pin, new Visibility(position, waiting, pin.state.withdrawn()), patients, cache);
+        pin, new Visibility(position, waiting, pin.state.withdrawn()), patients, current);
   }
 
   /** Gives up the versions before a position, so that compaction can free what only they see. */

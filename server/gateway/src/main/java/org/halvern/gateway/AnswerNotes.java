@@ -35,6 +35,10 @@ final class AnswerNotes {
                 asker.disclosure().threshold(),
                 answer.query().codeUses())
             .sentences(told, request.breakdown(), Instant.now().getEpochSecond()));
+    if (answer.snapshot().directory().hidesOthers()) {
+      notes.add(
+          "Withdrawals of patients have changed since this snapshot was made. The answer leaves out all who are withdrawn now, so it may differ from an earlier one.");
+    }
     request.atlas().ifPresent(atlas -> notes.addAll(atlas.notes()));
     return notes;
   }

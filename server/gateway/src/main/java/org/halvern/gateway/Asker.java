@@ -22,6 +22,7 @@ import org.halvern.match.plan.Planner;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 import org.halvern.model.query.Census;
 import org.halvern.model.query.Threshold;
 import org.halvern.node.Deadline;
@@ -59,6 +60,9 @@ final class Asker {
   private final KnownTotals totals;
   private final BlurKeys keys;
   private @Nullable Blurring blurring;
+
+  /** Those of the last answer. */
+  private Withdrawals.Id withdrawals = Withdrawals.Id.NONE;
 
   /** As the ledger knows the question, once {@link #noted} is done. */
   private boolean isUnfinished;
@@ -196,7 +200,9 @@ final class Asker {
 
   /** Once the query is planned. */
   Disclosure disclosure() {
-    return Disclosure.blursFor(principal) ? requireNonNull(blurring).disclosure : Disclosure.EXACT;
+    return Disclosure.blursFor(principal)
+        ? requireNonNull(blurring).disclosure.after(withdrawals)
+        : Disclosure.EXACT;
   }
 
   /** An earlier list of members, less the certain ones, would be the missing site's patients. */
@@ -225,6 +231,7 @@ final class Asker {
           answer.findings().census(earlier.plan().plan.probes(), /* ofEarlier= */ true),
           answer);
     }
+    withdrawals = answer.snapshot().directory().withdrawals();
     return answer;
   }
 

@@ -232,7 +232,30 @@ record Coordinator(
   private QueryResult finish(
       Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
       throws InterruptedException {
-    return attempt.asker.checked(ask(attempt, question, memory, abandoned));
+    long heldBytes = memory.heldBytes();
+    try {
+      return attempt.asker.checked(ask(attempt, question, memory, abandoned));
+    } catch (Refusal refusal) {
+      if (refusal.code() != ErrorCode.ERASED_MEANWHILE) {
+        throw refusal;
+      }
+      memory.shrinkTo(heldBytes);
+      Snapshot snapshot = attempt.found.snapshot();
+      Attempt next =
+          begin(
+              attempt.request.at(snapshot.id()),
+              question.query().saved(),
+              attempt.asker,
+              attempt.startNanos);
+      if (next.found
+          .snapshot()
+          .directory()
+          .withdrawals()
+          .equals(snapshot.directory().withdrawals())) {
+        throw refusal;
+      }
+      return finish(next, question, memory, abandoned);
+    }
   }
 
   private QueryResult ask(

@@ -44,6 +44,7 @@ import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
@@ -124,6 +125,13 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   final AtomicInteger offers = new AtomicInteger();
   final AtomicInteger heldCalls = new AtomicInteger();
   final AtomicInteger finds = new AtomicInteger();
+
+  /**
+   * The erased patients by the sites' replies, and by the ledger once a snapshot is asked by id.
+   */
+  volatile int erasedAtSites;
+
+  volatile int erasedAtLedger;
   volatile boolean findsNoLedger;
   volatile boolean fetchesVocabulary;
   volatile String token;
@@ -265,7 +273,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
       call.note(SiteCalls.offer(bytes.size()));
       call.awaitConsent();
     }
-    return SummaryReply.newBuilder().setReply(bytes).build();
+    return SummaryReply.newBuilder().setReply(bytes).setErasedPatients(erasedAtSites).build();
   }
 
   @Override
@@ -282,7 +290,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     }
     return id.equals(data.snapshot().id())
         ? CompletableFuture.completedFuture(
-            new Found(data.snapshot(), goneSites, goneSites, goneSites.isEmpty()))
+            new Found(withErasures(data.snapshot()), goneSites, goneSites, goneSites.isEmpty()))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
   }
 
@@ -304,6 +312,18 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     if (fetchesVocabulary) {
       throw new Refusal(ErrorCode.UNAVAILABLE, "still fetching the vocabulary");
     }
+  }
+
+  private Snapshot withErasures(Snapshot old) {
+    var list = new Withdrawals.Id(erasedAtLedger, erasedAtLedger, erasedAtLedger);
+    return new Snapshot(
+        old.id(),
+        old.sequence(),
+        old.sites(),
+        old.vocabularyVersion(),
+        old.rules(),
+        new Directory.Place(0, 0, 0, list, erasedAtLedger > 0),
+        old.date());
   }
 
   boolean isReady() {

@@ -66,6 +66,18 @@ class GatewayTest {
     }
   }
 
+  @Test
+  void aQueryThatAnErasureOvertakesStartsAgainWithTheNewList() throws IOException {
+    cluster.erasedAtSites = 1;
+    assertThat(cluster.query(Map.of("query", QUERY)).body().path("code").asText())
+        .isEqualTo("erased_meanwhile");
+
+    cluster.erasedAtLedger = 1;
+    var reply = cluster.query(Map.of("query", QUERY));
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.body().path("notes").toString()).contains("withdrawn");
+  }
+
   static void await(BooleanSupplier condition) throws InterruptedException {
     long giveUp = System.nanoTime() + 5_000_000_000L;
     while (!condition.getAsBoolean()) {

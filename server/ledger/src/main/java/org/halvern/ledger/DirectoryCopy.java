@@ -22,6 +22,7 @@ import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 
 /** The first pages of the ledger's directory. */
 final class DirectoryCopy {
@@ -145,7 +146,7 @@ final class DirectoryCopy {
   }
 
   /** Empty unless this copy has the very pages that the ledger had for the snapshot. */
-  synchronized Optional<Directory> of(Snapshot snapshot) {
+  synchronized Optional<Directory> of(Snapshot snapshot, Withdrawals withdrawals) {
     Directory.Place place = snapshot.directory();
     if (!erasuresPassed.contains(place.erasures())
         || place.pages() >= hashes.size()
@@ -165,7 +166,9 @@ final class DirectoryCopy {
             });
     return Optional.of(
         patients.build(
-            views, Math.max(patientsAtBlanking, patientCounts.get((int) place.pages()))));
+            views,
+            Math.max(patientsAtBlanking, patientCounts.get((int) place.pages())),
+            withdrawals));
   }
 
   /** About how many of the snapshot's names it has yet to get. */

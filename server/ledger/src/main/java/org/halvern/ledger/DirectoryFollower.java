@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.halvern.ledger.wire.Result;
 import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.NodeThreads;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,8 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   /** The part of the heap that all copies may take together. */
   private static final double HEAP_SHARE = 0.6;
 
-  private record Waiter(Snapshot snapshot, CompletableFuture<Directory> caller) {}
+  private record Waiter(
+      Snapshot snapshot, Withdrawals withdrawals, CompletableFuture<Directory> caller) {}
 
   /**
    * @param mayLackNames whether names have been blanked since the snapshot was handed out
@@ -51,6 +54,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   private record Copied(Directory directory, boolean mayLackNames) {}
 
   private final Ledger ledger;
+  private final WithdrawalCopies withdrawalCopies;
   private final long mostBytes;
   private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
   private final Semaphore demand = new Semaphore(0);
@@ -72,6 +76,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   DirectoryFollower(Ledger ledger, long mostBytes) {
     this.mostBytes = mostBytes;
     this.ledger = ledger;
+    withdrawalCopies = new WithdrawalCopies(ledger);
     follower =
         Thread.ofPlatform()
             .name("directory-follower")
@@ -81,7 +86,21 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   @Override
   public CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout) {
-    Optional<Copied> ready = directoryOf(snapshot);
+    CompletableFuture<Withdrawals> list =
+        withdrawalCopies.named(snapshot.directory().withdrawals());
+    if (list.state() == Future.State.SUCCESS) {
+      return covering(snapshot, list.resultNow(), timeout);
+    }
+    Deadline end = Deadline.after(timeout);
+    return list.applyToEither(
+            Deadlines.<Withdrawals>refusingAfter(timeout, DirectoryFollower::stillCopying),
+            withdrawals -> withdrawals)
+        .thenCompose(withdrawals -> covering(snapshot, withdrawals, end.left()));
+  }
+
+  private CompletableFuture<Directory> covering(
+      Snapshot snapshot, Withdrawals withdrawals, Duration timeout) {
+    Optional<Copied> ready = directoryOf(snapshot, withdrawals);
     if (ready.isPresent()) {
       return ready.get().mayLackNames()
           ? Ledger.inBackground(() -> checked(ready.get(), snapshot, timeout))
@@ -100,7 +119,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     }
     CompletableFuture<Directory> caller =
         Deadlines.refusingAfter(timeout, DirectoryFollower::stillCopying);
-    Waiter waiter = new Waiter(snapshot, caller);
+    Waiter waiter = new Waiter(snapshot, withdrawals, caller);
     waiting.add(waiter);
     var _ = caller.whenComplete((_, _) -> waiting.remove(waiter));
     serveWaiting();
@@ -248,12 +267,14 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     successor = null;
   }
 
-  private Optional<Copied> directoryOf(Snapshot snapshot) {
-    return directoryIn(copy, snapshot).or(() -> directoryIn(previous, snapshot));
+  private Optional<Copied> directoryOf(Snapshot snapshot, Withdrawals withdrawals) {
+    return directoryIn(copy, snapshot, withdrawals)
+        .or(() -> directoryIn(previous, snapshot, withdrawals));
   }
 
-  private static Optional<Copied> directoryIn(DirectoryCopy copy, Snapshot snapshot) {
-    return copy.of(snapshot)
+  private static Optional<Copied> directoryIn(
+      DirectoryCopy copy, Snapshot snapshot, Withdrawals withdrawals) {
+    return copy.of(snapshot, withdrawals)
         .map(
             directory ->
                 new Copied(
@@ -272,6 +293,9 @@ final class DirectoryFollower implements Directories, AutoCloseable {
           || (Messages.snapshot(now.getCut()).hasUnknownSites() && !snapshot.hasUnknownSites())) {
         throw new Refusal(
             Refusal.Kind.UNAVAILABLE, "patients of that snapshot have just been erased; ask again");
+      } else if (now.getCut().getWithdrawals().getErased()
+          > snapshot.directory().withdrawals().erased()) {
+        throw Withdrawals.erasedMeanwhile();
       }
     }
     return copied.directory();
@@ -279,7 +303,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   private void serveWaiting() {
     for (Waiter waiter : List.copyOf(waiting)) {
-      Optional<Copied> ready = directoryOf(waiter.snapshot());
+      Optional<Copied> ready = directoryOf(waiter.snapshot(), waiter.withdrawals());
       if (ready.isPresent() && waiting.remove(waiter)) {
         var _ =
             waiter

@@ -1,11 +1,14 @@
 package org.halvern.ledger;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.AcceptLoss;
+import org.halvern.ledger.wire.ChangeWithdrawals;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Nothing;
@@ -15,6 +18,8 @@ import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.TokenList;
+import org.halvern.ledger.wire.WithdrawalsNow;
+import org.halvern.model.Withdrawals;
 
 /** An admin's acts. Calls block. Each that succeeds enters the audit trail in the same step. */
 public final class LedgerAdmin {
@@ -115,11 +120,50 @@ public final class LedgerAdmin {
     act(who, "revoke-token", name, Command.newBuilder().setRevokeToken(name));
   }
 
+  public WithdrawalsNow withdrawals() {
+    return ledger.call(Command.newBuilder().setWithdrawalsNow(NOTHING)).getWithdrawals();
+  }
+
+  /** Every copy of a request gets the same one. It changes nobody, and is not audited. */
+  public WithdrawalsNow takeBallot(String who) {
+    return ledger
+        .call(
+            keys.get()
+                .putOn(
+                    Command.newBuilder().setTakeBallot(NOTHING), Act.onNetwork(who, "ballot", "")))
+        .getWithdrawals();
+  }
+
+  public void changeWithdrawals(
+      String who, byte[] patients, Withdrawals.Order order, WithdrawalsNow ballot) {
+    int count = patients.length / Withdrawals.KEY_BYTES;
+    Act act =
+        new Act(
+            who,
+            "withdraw",
+            count + (count == 1 ? " patient" : " patients"),
+            order == Withdrawals.Order.HIDE
+                ? List.of()
+                : List.of(order.name().toLowerCase(Locale.ROOT)),
+            List.of());
+    ChangeWithdrawals.Builder change =
+        ChangeWithdrawals.newBuilder()
+            .setKeys(ByteString.copyFrom(patients))
+            .setOrder(order.name())
+            .setBallot(ballot.getBallot())
+            .setEpoch(ballot.getEpoch());
+    act(act, Command.newBuilder().setChangeWithdrawals(change));
+  }
+
   private Result act(String who, String kind, String subject, Command.Builder command) {
     Act act =
         command.getSite().isEmpty()
             ? Act.onNetwork(who, kind, subject)
             : Act.onSite(who, kind, subject);
+    return act(act, command);
+  }
+
+  private Result act(Act act, Command.Builder command) {
     return ledger.call(keys.get().putOn(command.addAudit(trail.entryFor(act)), act));
   }
 

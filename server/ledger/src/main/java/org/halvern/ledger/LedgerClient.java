@@ -3,9 +3,11 @@ package org.halvern.ledger;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.ErasureProgress;
 import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
@@ -96,6 +98,34 @@ public final class LedgerClient implements AutoCloseable {
     reach();
     witnessing.sync();
     return witnessing.complete(Testimony.newBuilder());
+  }
+
+  /**
+   * Makes a site replica a witness of withdrawals.
+   *
+   * @param keep returns whether the site's log now has all that the ledger had when it was called
+   */
+  public void witnessWithdrawals(BooleanSupplier keep, BooleanSupplier hasErased) {
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.KEEP_WITHDRAWALS,
+            (_, _) -> {
+              boolean kept = keep.getAsBoolean();
+              return callBack().toBuilder().setCounts(kept).build();
+            });
+    showErasure(hasErased);
+  }
+
+  /** Lets the ledger ask whether the erased patients have left this node's files. */
+  public void showErasure(BooleanSupplier isDone) {
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.ERASURE,
+            (_, _) -> ErasureProgress.newBuilder().setDone(isDone.getAsBoolean()).build());
+  }
+
+  public WithdrawalCalls withdrawals() {
+    return new WithdrawalCalls(ledger);
   }
 
   /** Sets what this node tells a ledger that checks itself, besides the marks that it has seen. */

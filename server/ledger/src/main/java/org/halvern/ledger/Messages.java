@@ -9,11 +9,13 @@ import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.ledger.wire.Version;
+import org.halvern.ledger.wire.WithdrawalsNow;
 import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 
 /** Converts between the ledger's messages and the types that its callers use. */
 final class Messages {
@@ -38,13 +40,20 @@ final class Messages {
     ImmutableSortedMap.Builder<String, SiteVersion> sites = ImmutableSortedMap.naturalOrder();
     cut.getVersionsList().forEach(version -> sites.put(version.getSite(), version(version)));
     DirectoryPlace place = cut.getDirectory();
+    WithdrawalsNow withdrawals = cut.getWithdrawals();
     return new Snapshot(
         cut.getId(),
         cut.getSequence(),
         sites.buildOrThrow(),
         cut.getVocabularyVersion(),
         cut.getRules(),
-        new Directory.Place(place.getPages(), place.getHash(), place.getErasures()),
+        new Directory.Place(
+            place.getPages(),
+            place.getHash(),
+            place.getErasures(),
+            new Withdrawals.Id(
+                withdrawals.getDigest(), withdrawals.getWhoIsHidden(), withdrawals.getErased()),
+            withdrawals.getWhoIsHidden() != cut.getWhoWasHidden()),
         cut.getDay() == 0 ? Optional.empty() : Optional.of(LocalDate.ofEpochDay(cut.getDay())));
   }
 

@@ -41,6 +41,11 @@ public record SiteReport(
       return true;
     }
 
+    /** The digest of the site's list as it is now. */
+    default long withdrawalsDigest() {
+      return 0;
+    }
+
     /** Parts with a lower stamp may do so too, until the site has logged their release. */
     default long oldPartsBefore() {
       return 0;
@@ -119,6 +124,7 @@ public record SiteReport(
             .setExpiredBefore(expiredBefore)
             .setHasNormalText(facts.hasNormalTextAt(position))
             .setOldPartsBefore(facts.oldPartsBefore())
+            .setWithdrawals(facts.withdrawalsDigest())
             .setFirstPatient(firstPatient)
             .setNames(names.build())
             .setFirstNote(Math.min(standing.getNoteCount(), noteCount));

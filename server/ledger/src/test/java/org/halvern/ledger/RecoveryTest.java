@@ -142,7 +142,9 @@ class RecoveryTest extends ThreeSites {
     ledger.rebuild(0, "a", "b", "c");
     a.report();
     Snapshot partial = ledger.newest();
-    assertThat(gone(partial)).containsExactly("b", "c");
+    // One site of three cannot say who has withdrawn.
+    assertThat(gone(partial)).containsExactly("a", "b", "c");
+    assertThat(Maps.filterValues(partial.sites(), SiteVersion::unknown)).containsOnlyKeys("b", "c");
     assertThat(partial.hasUnknownSites()).isTrue();
     assertThat(found(partial).canBeFinished()).isFalse();
     Stream.of(b, c).forEach(SiteLog::write);

@@ -16,11 +16,13 @@ import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Ranges;
 import org.halvern.model.SiteVersion;
+import org.halvern.model.Withdrawals;
 
 /** What a site's log is to the ledger: running hashes, names, notes and an enrolment. */
 public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
   public final String name;
   public final SiteLedger ledger;
+  Withdrawals withdrawals = Withdrawals.NONE;
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
   private final List<String> names = new ArrayList<>();
   private final List<Note> notes = new ArrayList<>();
@@ -208,5 +210,10 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
   @Override
   public synchronized boolean holds(long position, long hash) {
     return position < hashes.size() && hashes.get((int) position) == hash;
+  }
+
+  @Override
+  public long withdrawalsDigest() {
+    return withdrawals.id().digest();
   }
 }

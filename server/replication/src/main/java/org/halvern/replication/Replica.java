@@ -105,6 +105,9 @@ public interface Replica extends AutoCloseable {
    */
   void forgetHistory(long position);
 
+  /** Whether that request, or a higher one, has been met. */
+  boolean hasForgotten(long position);
+
   /**
    * Hard-links a checkpoint of everything applied so far into the new folder {@code backup}, for
    * {@code Replicas.restoreBackup}. With no room for that, it names the replica's own files.

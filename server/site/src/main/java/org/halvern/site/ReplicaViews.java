@@ -69,4 +69,9 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
   public void reportDamage(CorruptStoreException found) {
     StoreFaults.report(found, replica);
   }
+
+  @Override
+  public int erasedPatients() {
+    return state.erasedAtPurge();
+  }
 }

@@ -24,6 +24,7 @@ import org.halvern.replication.Replicas;
 import org.halvern.replication.Witness;
 import org.halvern.site.http.BackupRoute;
 import org.halvern.site.http.ExportRoute;
+import org.halvern.site.http.WithdrawalsRoute;
 import org.halvern.site.http.WriteRoutes;
 import org.halvern.site.query.SiteQueries;
 import org.halvern.site.query.UnclearReads;
@@ -40,10 +41,12 @@ import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.LeaderChores;
 import org.halvern.site.write.Numbering;
 import org.halvern.site.write.OrphanedNames;
+import org.halvern.site.write.PatientEraser;
 import org.halvern.site.write.Reporter;
 import org.halvern.site.write.Siblings;
 import org.halvern.site.write.SiteLog;
 import org.halvern.site.write.StoreMemory;
+import org.halvern.site.write.WithdrawalKeeper;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreOptions;
 
@@ -88,6 +91,10 @@ public final class SiteNode implements AutoCloseable {
     StoreMemory memory = new StoreMemory(settings.memory(), state);
     EventWriter writer = new EventWriter(log, state, memory);
     Eraser eraser = new Eraser(log, state, reporter);
+    var keeper =
+        new WithdrawalKeeper(
+            node.self().requireSite(), log, state, reporter, ledgerClient.withdrawals());
+    var patientEraser = new PatientEraser(log, state, eraser, keeper);
     BulkLoader loader =
         new BulkLoader(
             log,
@@ -120,6 +127,8 @@ public final class SiteNode implements AutoCloseable {
         .serve();
     new ExportRoute(node, ledgerClient, replica, state, views).serve();
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();
+    new WithdrawalsRoute(node, keeper).serve();
+    ledgerClient.witnessWithdrawals(keeper::keepIfLeading, patientEraser::isDone);
     AuditRoutes.serve(node, ledgerClient.audit());
     ledgerClient.showHoldings(this::holdings, reporter::holds);
     ledgerClient.testify(this::testimony, replica::seating);
@@ -140,12 +149,14 @@ public final class SiteNode implements AutoCloseable {
         new LeaderChores(
             log, state, reporter, () -> ledgerClient.seen().getEpoch(), settings.orphanAge());
     StoreUpkeep upkeep = new StoreUpkeep(replica, state, settings.scrubInterval());
-    var orphans = new OrphanedNames(log, state, eraser, siblings::anyLoads, settings.orphanAge());
+    var orphans = new OrphanedNames(log, state, eraser, settings.orphanAge());
     chores.addAll(
         List.of(
             new Chore("leader-chores", LEADER_CHORE_PAUSE, leaderChores::tidy),
             new Chore("floor", LEADER_CHORE_PAUSE, ledgerClient::learnFloor),
             new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
+            new Chore("withdrawals", LEADER_CHORE_PAUSE, keeper::tidy),
+            new Chore("patient-eraser", CHORE_PAUSE, patientEraser::tidy),
             new Chore("eraser", CHORE_PAUSE, eraser::tidy),
             new Chore("orphaned-names", CHORE_PAUSE, orphans::tidy),
             new Chore("upkeep", CHORE_PAUSE, upkeep::tidy)));

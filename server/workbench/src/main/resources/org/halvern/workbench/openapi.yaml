@@ -813,6 +813,47 @@ paths:
             application/json:
               schema: {type: object, required: [expired], properties: {expired: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/withdrawals:
+    post:
+      operationId: withdrawPatients
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      summary: Hide patients on every snapshot, erase them, or show them again. Most sites must be up.
+      tags: [ledger]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [patients]
+              properties:
+                patients: {type: array, minItems: 1, maxItems: 100000, items: {type: string}}
+                erase: {type: boolean, description: Also has every site remove their events. It cannot be undone.}
+                undo: {type: boolean, description: Gets 409 if one of the patients was erased.}
+      responses:
+        "200":
+          description: Every later answer follows it. With `erase`, ask with GET until `complete` is true.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Withdrawals"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: showWithdrawals
+      summary: How many patients have withdrawn, and how far their erasure has got.
+      tags: [ledger]
+      responses:
+        "200":
+          description: The counts and the progress.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Withdrawals"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/withdrawals:
+    get:
+      operationId: hashedWithdrawals
+      summary: The withdrawn patients as hashes, for `verify` and `load`. A token that may not export gets only the erased.
+      tags: [site]
+      security: [{token: ["export:SITE"]}, {token: ["write:SITE"]}]
+      responses:
+        "200": {description: 24 bytes for each patient., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/audit/oldest:
     get:
       operationId: oldestAuditEntries
@@ -1110,6 +1151,16 @@ components:
       description: The site's standing afterwards.
       content: {application/json: {schema: {$ref: "#/components/schemas/Standing"}}}
   schemas:
+    Withdrawals:
+      type: object
+      required: [withdrawn, erased]
+      properties:
+        patients: {type: integer, description: The distinct pseudonyms of this request.}
+        withdrawn: {type: integer, description: "All pseudonyms that are hidden now, the erased too."}
+        erased: {type: integer}
+        complete: {type: boolean, description: Whether the erased have left every node's files.}
+        erasing: {type: array, items: {type: string}, description: Sites and ledger nodes that are still at work.}
+        missing: {type: array, items: {type: string}, description: Sites and ledger nodes that cannot say.}
     Texts: {type: array, items: {type: string}}
     Cells:
       type: array

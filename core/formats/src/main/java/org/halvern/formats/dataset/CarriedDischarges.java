@@ -96,6 +96,11 @@ public final class CarriedDischarges {
   }
 
   private static String ownerOf(Entry visit) {
-    return RowStore.shared(TABLE + " " + RowIds.ofResource(visit.table, visit.rowKey, 0));
+    return ownerOf(visit.table, visit.rowKey);
+  }
+
+  /** Of the row for the discharge that this resource dates. */
+  public static String ownerOf(String type, String id) {
+    return RowStore.shared(TABLE + " " + RowIds.ofResource(type, id, 0));
   }
 }

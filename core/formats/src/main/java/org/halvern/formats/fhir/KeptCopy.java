@@ -1,9 +1,11 @@
 package org.halvern.formats.fhir;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.halvern.formats.source.ResourceVersion.NO_TIME;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -106,6 +108,16 @@ record KeptCopy(KeptRow row) {
     long deletedAt = counts ? Math.max(last.time(), past.deletedAt) : past.deletedAt;
     byte[] body = row.body().clone();
     ByteBuffer.wrap(body, PAST_AT, 2 * Long.BYTES).putLong(number).putLong(deletedAt);
+    return new KeptCopy(new KeptRow(row.table(), row.key(), row.refers(), body));
+  }
+
+  /** Itself, if the resource has no other elements. */
+  KeptCopy withOnly(List<String> elements) {
+    ObjectNode rest = resource().retain(elements);
+    if (rest.equals(resource())) {
+      return this;
+    }
+    byte[] body = Bytes.concat(Arrays.copyOf(row.body(), JSON_AT), rest.toString().getBytes(UTF_8));
     return new KeptCopy(new KeptRow(row.table(), row.key(), row.refers(), body));
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class KeptResources implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 17;
   private static final String LOADS = "loads";
-  private static final String SERVER = "server";
+  static final String SERVER = "server";
   private static final String HISTORY = "resources of history";
   private static final String HAD_HISTORY = "read with history";
 

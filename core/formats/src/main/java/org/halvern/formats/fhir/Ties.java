@@ -21,6 +21,9 @@ final class Ties {
   private static final String LISTED = "listed ";
   private static final String HELPER = RowStore.shared("helper ");
 
+  /** Offered by a Patient that tells of a merge, so that an erasure can find all of those. */
+  static final String LINKS = OFFERED + "merge";
+
   /** Resources of nobody are spread over so many owners. */
   private static final int HEAPS = 1 << 12;
 
@@ -99,6 +102,9 @@ final class Ties {
   private void addOffers(String type, String id) {
     if (type.equals("Patient")) {
       add(OFFERED, RECORD + EventFields.normal(id));
+      if (resource.path("link").valueStream().anyMatch(Patients::isMerge)) {
+        names.add(LINKS);
+      }
     } else if (References.KEPT.containsKey(type)) {
       add(OFFERED, type + "/" + id);
     }

@@ -30,4 +30,8 @@ record FolderState(
    * @param deadBytes those of its rows whose place later ones have taken
    */
   record Run(long id, long ownerBytes, long rowBytes, long deadBytes) {}
+
+  FolderState withOnly(Run run) {
+    return new FolderState(version, id, number, earlier, List.of(run), tables, notes);
+  }
 }

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.dataset.Spool;
@@ -155,11 +156,26 @@ public final class RowStore implements Closeable {
 
   /** Those whose rows of earlier loads have one of these keys or references, and perhaps others. */
   public Set<String> ownersMarked(Marks marks) throws IOException {
+    return marks.isEmpty()
+        ? new HashSet<>()
+        : ownersWhere(listing -> marks.mayHaveAny(listing.marks()));
+  }
+
+  /** The wanted among the patients who have rows on disk, if only outdated ones. */
+  public Set<String> patientsEverListed(Predicate<String> wanted) throws IOException {
+    return ownersWhere(listing -> !isShared(listing.owner()) && wanted.test(listing.owner()));
+  }
+
+  public boolean everListed(String owner) throws IOException {
+    return lastWith(earlier, owner) != null;
+  }
+
+  private Set<String> ownersWhere(Predicate<Listing> wanted) throws IOException {
     Set<String> owners = new HashSet<>();
-    for (RowRun run : marks.isEmpty() ? List.<RowRun>of() : earlier) {
+    for (RowRun run : earlier) {
       run.forEach(
           listing -> {
-            if (marks.mayHaveAny(listing.marks())) {
+            if (wanted.test(listing)) {
               owners.add(listing.owner());
             }
           });
@@ -285,6 +301,28 @@ public final class RowStore implements Closeable {
             staying.stream().map(RowRun::described).toList(),
             List.copyOf(tables),
             new TreeMap<>(notes));
+  }
+
+  /**
+   * Writes one run with all rows that count, but with these for some owners. In place of a load.
+   */
+  FolderState.Run copyWith(Map<String, List<KeptRow>> changed) throws IOException {
+    for (RowRun run : earlier) {
+      run.forEach(
+          listing -> {
+            if (!changed.containsKey(listing.owner())) {
+              carryOver(run, listing, List.of());
+            }
+          });
+    }
+    for (var owner : changed.entrySet()) {
+      List<KeptRow> rows = owner.getValue();
+      if (!rows.isEmpty()) {
+        own.add(owner.getKey(), RowCodec.compress(rows), Marks.of(rows));
+      }
+    }
+    own.sync();
+    return own.described();
   }
 
   @Override

@@ -172,13 +172,36 @@ public final class SourceFolder implements Closeable {
             runs,
             tables,
             notes);
+    write(state, file(id, PROPOSED));
+  }
+
+  /** Says what is to stay of some owners' rows. */
+  public interface Edit {
+    Map<String, List<KeptRow>> of(RowStore store) throws IOException;
+  }
+
+  /** Changes rows without a load. Each state keeps its id, and the rows that go leave the disk. */
+  public void rewrite(Edit edit) throws IOException {
+    readStates();
+    for (var saved : Map.copyOf(states).entrySet()) {
+      try (RowStore store = open(saved.getValue().id())) {
+        Map<String, List<KeptRow>> changed = edit.of(store);
+        if (!changed.isEmpty()) {
+          write(saved.getValue().withOnly(store.copyWith(changed)), saved.getKey());
+        }
+      }
+    }
+    sweep();
+  }
+
+  private void write(FolderState state, Path file) throws IOException {
     Fsync.of(path);
     try (Draft draft = Draft.in(path)) {
       String json = JSON.writeValueAsString(state);
       Files.writeString(draft.path(), json + "\n" + checksum(json) + "\n");
-      draft.saveAs(file(id, PROPOSED));
+      draft.saveAs(file);
     }
-    states.put(file(id, PROPOSED), state);
+    states.put(file, state);
   }
 
   /** Every site has acknowledged this change, so none can take an earlier one any more. */

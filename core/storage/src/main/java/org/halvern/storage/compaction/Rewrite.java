@@ -71,9 +71,10 @@ public final class Rewrite implements AutoCloseable {
   public void copyTails() {
     for (Layer layer : inputs) {
       Tail tail = layer.tail();
-      newestStamp = Math.max(newestStamp, tail.born(layer.rows() - 1));
+
       for (int number = 0; number < layer.rows(); number++) {
         Tail.Row row = tail.row(number);
+        newestStamp = Math.max(newestStamp, row.born);
         rowKills.elementsCount = 0;
         layer.kills().forEachOf(number, addRowKill);
         if (isKept(row.born)) {

@@ -57,7 +57,13 @@ public record Content(
   /** Whether two copies of that revision may have this content and the other. */
   public boolean agreesWith(Content other, long revision) {
     return equals(other)
+        || isErased()
+        || other.isErased()
         || (with(other.details).equals(other) && details.agreeWith(other.details, revision));
+  }
+
+  private boolean isErased() {
+    return isRetraction() && details.tags().equals(Details.ERASED.tags());
   }
 
   @Override

@@ -74,6 +74,10 @@ public final class Kills {
     return masses;
   }
 
+  public boolean hasMassAt(long stamp) {
+    return masses.stream().anyMatch(mass -> mass.stamp == stamp);
+  }
+
   public long count() {
     return rows.length + masses.stream().mapToLong(mass -> mass.rows.getCardinality()).sum();
   }

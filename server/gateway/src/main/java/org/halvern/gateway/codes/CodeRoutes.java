@@ -171,7 +171,8 @@ public final class CodeRoutes {
       Disclosure disclosure =
           Disclosure.blursFor(principal)
               ? Disclosure.blurred(
-                  BlurKeys.await(keys.spendQuery("", 0, 1), deadline).key().toByteArray())
+                      BlurKeys.await(keys.spendQuery("", 0, 1), deadline).key().toByteArray())
+                  .after(snapshot.directory().withdrawals())
               : Disclosure.EXACT;
       Catalogue catalogue = new Catalogue(count.codes(), vocabulary, disclosure);
       Object found = work.apply(catalogue, scheduler.job(Priority.fresh(), deadline::passed));

@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import org.halvern.model.Withdrawals;
 import org.halvern.model.query.Threshold;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How counts are shown to one token: as a {@link Long}, exact or blurred, or as text if low. */
 public final class Disclosure {
-  public static final Disclosure EXACT = new Disclosure(null);
+  public static final Disclosure EXACT = new Disclosure(null, 0);
 
   /** No lower count is shown to a blurred token, nor text that fewer patients have. */
   public static final long MANY = 11;
@@ -32,7 +33,10 @@ public final class Disclosure {
 
   private final @Nullable HashFunction keyed;
 
-  private Disclosure(@Nullable HashFunction keyed) {
+  private final long thresholdSecret;
+
+  private Disclosure(@Nullable HashFunction keyed, long thresholdSecret) {
+    this.thresholdSecret = thresholdSecret;
     this.keyed = keyed;
   }
 
@@ -42,7 +46,18 @@ public final class Disclosure {
   }
 
   public static Disclosure blurred(byte[] key) {
-    return new Disclosure(Hashing.hmacSha256(key));
+    HashFunction keyed = Hashing.hmacSha256(key);
+    return new Disclosure(keyed, keyed.hashUnencodedChars("threshold").asLong());
+  }
+
+  /** Gives every count new noise, or one that changed would prove that a member had withdrawn. */
+  public Disclosure after(Withdrawals.Id withdrawals) {
+    return keyed == null || withdrawals.whoIsHidden() == 0
+        ? this
+        : new Disclosure(
+            Hashing.hmacSha256(
+                keyed.hashUnencodedChars("without " + withdrawals.whoIsHidden()).asBytes()),
+            thresholdSecret);
   }
 
   public boolean blurs() {
@@ -51,9 +66,7 @@ public final class Disclosure {
 
   /** How many patients must have some text, or some kind of record, for it to be shown. */
   public Threshold threshold() {
-    return keyed == null
-        ? Threshold.ANYONE
-        : new Threshold((int) MANY, 2 * NOISE, keyed.hashUnencodedChars("threshold").asLong());
+    return keyed == null ? Threshold.ANYONE : new Threshold((int) MANY, 2 * NOISE, thresholdSecret);
   }
 
   public Object count(Tally tally) {

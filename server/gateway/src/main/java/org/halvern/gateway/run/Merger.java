@@ -29,6 +29,7 @@ import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.Workers;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.rpc.RpcClient;
@@ -247,6 +248,10 @@ public final class Merger {
           reply,
           served -> {
             traced.commit(served);
+            if (served.getErasedPatients()
+                > setting.snapshot().directory().withdrawals().erased()) {
+              findings.completeExceptionally(Withdrawals.erasedMeanwhile());
+            }
             int size = served.getReply().size();
             charge(size > call.unaskedBytes() ? 0 : (long) HEAP_PER_REPLY_BYTE * size);
             return new Served(served);

@@ -22,6 +22,7 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
@@ -64,6 +65,7 @@ public record PartService(
 
   static PartCall encode(Setting setting, Assignment assignment) {
     Snapshot snapshot = setting.snapshot();
+    Withdrawals.Id withdrawals = snapshot.directory().withdrawals();
     PartCall.Builder call =
         PartCall.newBuilder()
             .setSnapshotId(snapshot.id())
@@ -73,6 +75,9 @@ public record PartService(
             .setDirectoryPages(snapshot.directory().pages())
             .setDirectoryHash(snapshot.directory().hash())
             .setDirectoryErasures(snapshot.directory().erasures())
+            .setWithdrawals(withdrawals.digest())
+            .setWhoIsHidden(withdrawals.whoIsHidden())
+            .setErasedPatients(withdrawals.erased())
             .setPlan(Slices.wrap(setting.plan().bytes))
             .setListsMembers(setting.listsMembers())
             .setSalt(setting.salt())
@@ -103,7 +108,12 @@ public record PartService(
         call.getVocabularyVersion(),
         call.getRules(),
         new Directory.Place(
-            call.getDirectoryPages(), call.getDirectoryHash(), call.getDirectoryErasures()));
+            call.getDirectoryPages(),
+            call.getDirectoryHash(),
+            call.getDirectoryErasures(),
+            new Withdrawals.Id(
+                call.getWithdrawals(), call.getWhoIsHidden(), call.getErasedPatients()),
+            /* hidesOthers= */ false));
   }
 
   private byte[] merge(PartCall asked, RpcCall call) throws InvalidProtocolBufferException {
@@ -125,7 +135,9 @@ public record PartService(
    * decides.
    */
   private static Refusal declined(Refusal refusal) {
-    return new Refusal(ErrorCode.UNAVAILABLE, String.valueOf(refusal.getMessage()));
+    return refusal.code() == ErrorCode.ERASED_MEANWHILE
+        ? refusal
+        : new Refusal(ErrorCode.UNAVAILABLE, String.valueOf(refusal.getMessage()));
   }
 
   private byte[] merge(PartCall asked, RpcCall call, LongConsumer keep)

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
+import org.halvern.model.Withdrawals;
 import org.junit.jupiter.api.Test;
 
 class DisclosureTest {
@@ -107,5 +108,15 @@ class DisclosureTest {
 
   private Tally tally(long count) {
     return new Tally(count, random.nextLong(), random.nextLong());
+  }
+
+  @Test
+  void withdrawalsChangeTheNoiseOfEveryCohortAndNotWhatIsCommon() {
+    assertThat(
+            distinct(i -> BLURRED.after(new Withdrawals.Id(i, i, 0)).count(new Tally(100, 1, 2))))
+        .isGreaterThan(2);
+    assertThat(BLURRED.after(new Withdrawals.Id(1, 1, 0)).threshold())
+        .isEqualTo(BLURRED.threshold());
+    assertThat(BLURRED.after(new Withdrawals.Id(1, 0, 0))).isSameAs(BLURRED);
   }
 }

@@ -32,11 +32,14 @@ final class Access {
     boolean site = caller.role() == Role.SITE;
     boolean ownSite = command.getSite().equals(caller.site());
     return switch (command.getKindCase()) {
-      case REPORT, FIND_PART, WITHDRAW -> ownSite;
+      case REPORT, FIND_PART, WITHDRAW, WITNESS_WITHDRAWALS, HAND_IN_WITHDRAWALS -> ownSite;
       case FLOOR -> ownSite || !site;
       case READ_AUDIT -> ownSite || caller.role() == Role.LEDGER;
-      case NOTE, READ_TOKENS, TOKEN_VERSION -> true;
-      case CREATE_TOKEN,
+      case NOTE, READ_TOKENS, READ_WITHDRAWALS, TOKEN_VERSION -> true;
+      case WITHDRAWALS_NOW,
+          TAKE_BALLOT,
+          CHANGE_WITHDRAWALS,
+          CREATE_TOKEN,
           REVOKE_TOKEN,
           READ_FORMER_TOKENS,
           READ_AUDIT_AFTER,

@@ -104,7 +104,15 @@ final class AdminRoutes {
   private void retireSite(Context request, Principal who) throws InterruptedException {
     String site = request.pathParam("site");
     admin.under(RequestKey.of(request)).retireSite(who.name(), site);
-    List<String> others = mayRelyOnARevocation() ? witnesses.replace(site) : List.of();
+    boolean hasWithdrawals = admin.withdrawals().getDigest() != 0;
+    if (hasWithdrawals && !witnesses.spreadWithdrawalsOverTheRest()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          ("site %s is retired, but must stay in cluster.yaml until most other sites know which patients have withdrawn; repeat this once they are up, or retired too")
+              .formatted(site));
+    }
+    List<String> others =
+        hasWithdrawals || mayRelyOnARevocation() ? witnesses.replace(site) : List.of();
     Standing now = standingOnce(site, standing -> standing.getUnloggedAtCount() == 0);
     Set<String> unlogged = new TreeSet<>(now.getUnloggedAtList());
     others.forEach(other -> unlogged.addAll(admin.standing(other).getUnloggedAtList()));

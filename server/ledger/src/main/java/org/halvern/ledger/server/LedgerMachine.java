@@ -195,6 +195,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return locked(() -> open().compactNames());
   }
 
+  boolean doubtsWithdrawals() {
+    return locked(() -> state != null && state.doubtsWithdrawals());
+  }
+
   Doubts doubts() {
     return locked(() -> state == null ? Doubts.getDefaultInstance() : state.doubts());
   }

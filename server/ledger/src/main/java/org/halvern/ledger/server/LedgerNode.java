@@ -59,6 +59,7 @@ public final class LedgerNode {
             new CallHandler(node.self().name(), replica, machine, reviewer, witnesses, commands));
 
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
+    new WithdrawalRoutes(node, machine, client.admin(), witnesses).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
     new RebuildRoutes(node, replica, witness, witnesses, reviewer, client.audit(), scratch)
         .addTo(node.http());
@@ -69,11 +70,17 @@ public final class LedgerNode {
     node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, probe)::get);
     Gauge.builder("halvern.ledger.position", () -> replica.applied().position())
         .register(node.metrics());
+    LogScrubber scrubber = new LogScrubber(replica, machine, reviewer, timing.tick());
+    client.showErasure(
+        () -> {
+          replica.await(machine.unseal(client.reach()), SiteWitness.LONG_TIMEOUT);
+          return scrubber.hurry();
+        });
     replica.start();
     reviewer.start();
     Timekeeper timekeeper =
         new Timekeeper(replica, machine, commands, () -> node.cluster().sites(), timing);
-    LogScrubber scrubber = new LogScrubber(replica, machine, reviewer, timing.tick());
+
     return () -> {
       scrubber.close();
       timekeeper.close();

@@ -38,6 +38,13 @@ record LedgerStatus(
     }
     if (member.leader() && ready) {
       describe(machine.doubts(), problems, details);
+      if (machine.doubtsWithdrawals()) {
+        problems.add(
+            new Problem(
+                Problem.Cause.UNREACHABLE,
+                Problem.Effect.STOPS_QUERIES,
+                "answers lack every site until the ledger is sure again which patients have withdrawn; it needs half of the sites for that"));
+      }
       details.put(
           "retiredSites", machine.knownSites().stream().filter(machine::isRetired).toList());
     }

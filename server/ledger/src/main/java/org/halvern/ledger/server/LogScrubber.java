@@ -2,6 +2,8 @@ package org.halvern.ledger.server;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.halvern.ledger.wire.Command;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.RpcException;
@@ -22,13 +24,19 @@ final class LogScrubber implements AutoCloseable {
   private final LedgerMachine machine;
   private final Reviewer reviewer;
   private final Thread thread;
-  private long scrubsDone;
+  private final Semaphore demand = new Semaphore(0);
 
   LogScrubber(Replica replica, LedgerMachine machine, Reviewer reviewer, Duration pause) {
     this.replica = replica;
     this.machine = machine;
     this.reviewer = reviewer;
     thread = Thread.startVirtualThread(() -> run(pause));
+  }
+
+  /** Has the next step taken now, and returns whether there is none left. */
+  boolean hurry() {
+    demand.release();
+    return machine.unscrubbedErasures().isEmpty() && replica.hasForgotten(machine.scrubs());
   }
 
   @Override
@@ -39,7 +47,8 @@ final class LogScrubber implements AutoCloseable {
   private void run(Duration pause) {
     try {
       while (true) {
-        Thread.sleep(pause);
+        var _ = demand.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS);
+        demand.drainPermits();
         try {
           step();
         } catch (Refusal | RpcException e) {
@@ -61,9 +70,8 @@ final class LogScrubber implements AutoCloseable {
       machine.unscrubbedErasures().ifPresent(this::logScrub);
     }
     long scrubs = machine.scrubs();
-    if (scrubs != scrubsDone && machine.compactNames().join()) {
+    if (!replica.hasForgotten(scrubs) && machine.compactNames().join()) {
       replica.forgetHistory(scrubs);
-      scrubsDone = scrubs;
     }
   }
 

@@ -1,9 +1,12 @@
 package org.halvern.ledger.server;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.LedgerMethods;
@@ -11,8 +14,11 @@ import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcMethod;
 
 /**
@@ -21,6 +27,11 @@ import org.halvern.node.rpc.RpcMethod;
  * with the ledger, and may be rolled back with it.
  */
 record WitnessQuorum(NodeContext node, LedgerMachine machine) {
+  /** Long enough for a site to elect a leader. */
+  private static final Duration MOST_WAIT_TO_SPREAD = Duration.ofSeconds(4);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
   /**
    * Makes every node in reach a witness of all that the ledger has committed.
    *
@@ -44,9 +55,7 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */
   void requireEnough(Set<String> told, String done) {
-    Set<String> known = Sets.filter(Set.copyOf(node.cluster().sites()), machine::isKnown);
-    // A ledger that forgets a retirement too counts that site, for as long as it is configured.
-    if (!areMost(told, known) || !areMost(told, Sets.filter(unretired(), machine::isKnown))) {
+    if (!areEnough(told)) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           done
@@ -76,6 +85,55 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return node.cluster().sites().stream()
         .filter(site -> machine.isRetired(site) && !site.equals(retired) && !told.contains(site))
         .toList();
+  }
+
+  /**
+   * Whether most sites have now logged the ledger's withdrawals. The others go on by themselves.
+   */
+  boolean spreadWithdrawals() throws InterruptedException {
+    return spreadWithdrawals(this::areEnough);
+  }
+
+  /** Likewise before a retired site leaves, which may be down. */
+  boolean spreadWithdrawalsOverTheRest() throws InterruptedException {
+    Set<String> staying = Set.copyOf(Sets.filter(unretired(), machine::isKnown));
+    return staying.isEmpty() || spreadWithdrawals(told -> areMost(told, staying));
+  }
+
+  private boolean spreadWithdrawals(Predicate<Set<String>> suffice) throws InterruptedException {
+    Deadline end = Deadline.after(MOST_WAIT_TO_SPREAD);
+    while (!end.passed()) {
+      ClusterConfig cluster = node.cluster();
+      Predicate<Map<NodeConfig, Testimony>> enough =
+          heard -> suffice.test(keepersAmong(heard, cluster));
+      if (enough.test(
+          SiteWitness.ask(
+              node,
+              cluster.nodes(Role.SITE),
+              LedgerMethods.KEEP_WITHDRAWALS,
+              Nothing.getDefaultInstance(),
+              SiteWitness.LONG_TIMEOUT,
+              enough))) {
+        return true;
+      }
+      Thread.sleep(PAUSE);
+    }
+    return false;
+  }
+
+  private Set<String> keepersAmong(Map<NodeConfig, Testimony> heard, ClusterConfig cluster) {
+    Set<String> logged =
+        Maps.filterValues(heard, Testimony::getCounts).keySet().stream()
+            .map(NodeConfig::requireSite)
+            .collect(Collectors.toSet());
+    return Sets.intersection(
+        logged, new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum());
+  }
+
+  private boolean areEnough(Set<String> told) {
+    Set<String> known = Sets.filter(Set.copyOf(node.cluster().sites()), machine::isKnown);
+    // A ledger that forgets a retirement too counts that site, for as long as it is configured.
+    return areMost(told, known) && areMost(told, Sets.filter(unretired(), machine::isKnown));
   }
 
   /** It counts the sites that are only laid out too, since the ledger may have forgotten them. */

@@ -41,6 +41,8 @@ enum KeySpace {
   DEFINITIONS('f'),
   /** The same to its text. */
   DEFINITION_TEXTS('i'),
+  /** Range of patients to its entries of {@code Withdrawals}. */
+  WITHDRAWALS('r'),
   /** Number to {@code AuditEntry}, until it is archived. */
   AUDIT('u'),
   /** The last number of an {@code AuditArchive} to it, kept for good. */

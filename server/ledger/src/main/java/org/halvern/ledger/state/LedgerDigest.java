@@ -31,6 +31,7 @@ public final class LedgerDigest {
               BLOBS,
               VOCABULARIES,
               TOKENS,
+              WITHDRAWALS,
               DEFINITIONS,
               DEFINITION_TEXTS ->
               add(store, table, value -> value, hasher);

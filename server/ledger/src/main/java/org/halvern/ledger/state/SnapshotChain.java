@@ -69,6 +69,7 @@ final class SnapshotChain {
     if (newest.getSequence() == 0
         || newDoubt
         || draft.getRules() != newest.getRules()
+        || draft.getWhoWasHidden() != newest.getWhoWasHidden()
         || draft.getDay() != newest.getDay()
         || draft.getVocabularyVersion() != newest.getVocabularyVersion()
         || !draft.getVersionsList().equals(newest.getVersionsList())) {

@@ -46,6 +46,9 @@ final class SnapshotIds {
         version.getReleasedPartsList().forEach(hasher::putLong);
       }
     }
+    if (cut.getWhoWasHidden() != 0) {
+      hasher.putLong(cut.getWhoWasHidden());
+    }
     if (cut.getDay() > 0) {
       hasher.putInt(cut.getDay());
     }

@@ -8,7 +8,12 @@ import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Standing;
 
 /** Describes sites, to themselves and to admins. */
-record Standings(KnownSites sites, SnapshotChain chain, Recovery recovery, long ledgerId) {
+record Standings(
+    KnownSites sites,
+    SnapshotChain chain,
+    Recovery recovery,
+    WithdrawalTable withdrawals,
+    long ledgerId) {
   private static final int LISTED_WAITING_PARTS = 100;
 
   /** The site's standing, with some outcomes and then the decisions that it has yet to log. */
@@ -36,6 +41,7 @@ record Standings(KnownSites sites, SnapshotChain chain, Recovery recovery, long 
         .setLossPending(site.lossPending)
         .setMaySpellOtherwise(site.maySpellOtherwise())
         .setLedgerId(ledgerId)
+        .setWithdrawals(withdrawals.id().digest())
         .setEpoch(recovery.epoch())
         .setDoubt(recovery.doubtOf(site.name));
   }

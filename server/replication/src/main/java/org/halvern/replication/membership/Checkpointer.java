@@ -67,8 +67,18 @@ final class Checkpointer {
   }
 
   void forgetHistory(long position) {
-    toForget = position;
-    nextPrune = Deadline.now();
+    if (position != toForget) {
+      toForget = position;
+      nextPrune = Deadline.now();
+    }
+  }
+
+  boolean hasForgotten(long position) {
+    try {
+      return raftFolder.forgotten() >= position;
+    } catch (IOException unread) {
+      return false;
+    }
   }
 
   void requestScrub() {
@@ -76,6 +86,8 @@ final class Checkpointer {
   }
 
   void resume(RatisMember started) {
+    // In another history, the last request could pass for later ones.
+    toForget = 0;
     checkpointedBytes = 0;
     member = started;
   }
@@ -250,10 +262,10 @@ final class Checkpointer {
             Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(REST_PER_WORK));
   }
 
-  /** Returns whether the newest checkpoint is the only one left. */
+  /** Returns whether the newest checkpoint is all that is left of the entries before it. */
   private boolean prune(RatisMember running, boolean keepNone) throws IOException {
     long oldestCheckpoint = context.checkpoints().prune();
-    context.attachments().prune(oldestCheckpoint);
+    boolean areAttachmentsGone = context.attachments().prune(oldestCheckpoint, keepNone);
     // The larger the state, the more log is worth keeping to spare a follower the copy.
     long stateBytes =
         context
@@ -270,7 +282,7 @@ final class Checkpointer {
     if (through >= 0) {
       running.entries().purge(through, PRUNE_PERIOD);
     }
-    return oldestCheckpoint == context.checkpoints().newestIndex();
+    return areAttachmentsGone && oldestCheckpoint == context.checkpoints().newestIndex();
   }
 
   private void scrub() throws IOException {

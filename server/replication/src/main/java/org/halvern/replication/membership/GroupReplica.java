@@ -179,6 +179,11 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public boolean hasForgotten(long position) {
+    return checkpointer.hasForgotten(position);
+  }
+
+  @Override
   public Backup backUp(Path backup) {
     try {
       if (!isServing()) {

@@ -166,14 +166,26 @@ public final class Attachments implements AutoCloseable {
     return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Deletes the files that no entry after the checkpoint can name, and that nobody waits for. */
-  public synchronized void prune(long checkpointIndex) throws IOException {
+  /**
+   * Deletes the files that no entry after the checkpoint can name, and that nobody waits for.
+   *
+   * @param erases whether slower peers must copy the checkpoint instead
+   * @return whether it has left none that the checkpoint covers
+   */
+  public synchronized boolean prune(long checkpointIndex, boolean erases) throws IOException {
+    boolean areAllGone = true;
     for (Held file : List.copyOf(held.values())) {
-      if (file.pins <= 0 && file.lastIndex <= checkpointIndex && file.keepUntil.passed()) {
+      boolean isCovered = file.lastIndex != EntryId.NO_INDEX && file.lastIndex <= checkpointIndex;
+      if (file.pins <= 0
+          && file.lastIndex <= checkpointIndex
+          && (file.keepUntil.passed() || (erases && isCovered))) {
         held.remove(file.info.getName());
         Files.deleteIfExists(path(file.info.getName()));
+      } else if (isCovered) {
+        areAllGone = false;
       }
     }
+    return areAllGone;
   }
 
   /** At start, after {@link #adopt}: deletes what an earlier process left behind. */

@@ -150,6 +150,7 @@ public final class SiteQueries implements AutoCloseable {
           () -> working.isCancelled(call),
           () -> reply.setReply(match(envelope.getRequest(), version, view, job)));
       return reply
+          .setErasedPatients(views.erasedPatients())
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
           .setLeastMicros(NANOSECONDS.toMicros(System.nanoTime() - start - job.waitedNanos()))
           .setOpeningMicros(NANOSECONDS.toMicros(start - arrival))

@@ -16,7 +16,7 @@ import org.halvern.site.proto.Verdicts;
 /** The bytes of log entries and of their results. */
 public final class Commands {
   /** The version of both the entries and the checkpoint file. */
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   /** That of release 0.1.0, in which the ledger numbered patients and alone kept outcomes. */
   static final int FIRST_FORMAT = 1;

@@ -17,6 +17,7 @@ import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState.Capture;
 import org.halvern.site.proto.Command;
+import org.halvern.site.proto.PurgePatients;
 import org.halvern.site.proto.SiteCheckpoint;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Write;
@@ -24,6 +25,7 @@ import org.halvern.storage.EventStore;
 import org.halvern.storage.FrozenStore;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A checkpoint and the entries applied since. One thread applies; the public methods are for any.
@@ -130,6 +132,10 @@ public final class Contents {
     return reportable;
   }
 
+  public KeptWithdrawals withdrawals() {
+    return facts.withdrawals;
+  }
+
   public SiteNotes notes() {
     return facts.notes;
   }
@@ -223,13 +229,24 @@ public final class Contents {
         writes.settleOldParts(stamp, command.getSettlements().getDroppedStampsList(), false);
       }
       case ENROLMENT -> facts.enrol(Enrolment.parseFrom(command.getEnrolment()));
-      case NEW_PATIENTS ->
-          command.getNewPatients().getNamesList().forEach(store.patients()::number);
-      case STAGE_LOAD -> loads.stage(command.getStageLoad(), entry.attachments());
-      case ADOPT_LOAD ->
-          verdicts.add(loads.adopt(stamp, command.getAdoptLoad(), expiredBefore, writes::verdict));
+      case NEW_PATIENTS -> {
+        List<String> names = command.getNewPatients().getNamesList();
+        withdrawals().noteMentions(stamp, names.stream());
+        names.forEach(store.patients()::number);
+      }
+      case STAGE_LOAD -> {
+        withdrawals().noteLoad(stamp, command.getStageLoad().getChange().getComparedAt());
+        loads.stage(command.getStageLoad(), entry.attachments());
+      }
+      case ADOPT_LOAD -> {
+        withdrawals().noteLoad(stamp, stamp);
+        verdicts.add(loads.adopt(stamp, command.getAdoptLoad(), expiredBefore, writes::verdict));
+      }
       case ERASURE ->
           erasePatients(stamp, sources.erase(stamp, command.getErasure(), store, expiredBefore));
+      case WITHDRAWALS -> withdrawals().add(stamp, command.getWithdrawals());
+      case PURGE -> purge(stamp, command.getPurge());
+      case SCRUBBED_THROUGH -> withdrawals().noteScrub(stamp, command.getScrubbedThrough());
       case FILLER -> {}
       case HOLD_LOAD -> verdicts.add(loads.hold(command.getHoldLoad(), expiredBefore));
       case DROP_LOAD -> loads.drop(command.getDropLoad());
@@ -248,9 +265,18 @@ public final class Contents {
     return verdicts;
   }
 
+  private void purge(long stamp, PurgePatients purge) {
+    withdrawals().notePurge(purge);
+    if (purge.getPatientsCount() > 0) {
+      facts.countChanged(
+          store.purge(stamp, RoaringBitmap.bitmapOf(Ints.toArray(purge.getPatientsList()))));
+    }
+  }
+
   private boolean changesMoreThanTotals(Command command, long stamp) {
     return switch (command.getKindCase()) {
-      case EXPIRE_BEFORE -> false;
+      case EXPIRE_BEFORE, FILLER, WITHDRAWALS, PURGE, SCRUBBED_THROUGH -> false;
+      case ERASURE -> command.getErasure().getEmptiedThrough() > 0;
       case WRITES, DECISIONS -> writes.keptBooksAt(stamp) || !facts.wereUpgradedBefore(stamp);
       default -> true;
     };

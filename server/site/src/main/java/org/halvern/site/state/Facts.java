@@ -26,6 +26,7 @@ import org.halvern.storage.PatientTable;
 final class Facts implements SiteReport.Facts {
   final SiteNotes notes = new SiteNotes();
   final TextUpgrade text;
+  final KeptWithdrawals withdrawals;
 
   /** The unsettled parts by stamp, while entries of the first format are replayed. */
   final Map<Long, CorrectionPart> oldParts;
@@ -39,6 +40,7 @@ final class Facts implements SiteReport.Facts {
   Facts(SiteCheckpoint checkpoint, PatientTable patients) throws IOException {
     this.patients = patients;
     text = new TextUpgrade(checkpoint);
+    withdrawals = new KeptWithdrawals(checkpoint.getWithdrawals());
     SiteFacts saved = checkpoint.getFacts();
     oldParts = new ConcurrentHashMap<>(checkpoint.getUnsettledPartsMap());
     for (ByteString note : saved.getNotesList()) {
@@ -118,6 +120,7 @@ final class Facts implements SiteReport.Facts {
     text.saveTo(checkpoint);
     checkpoint
         .putAllUnsettledParts(oldParts)
+        .setWithdrawals(withdrawals.toSaved())
         .setFacts(
             SiteFacts.newBuilder()
                 .addAllNotes(Lists.transform(notes.all(), Note::toByteString))
@@ -145,5 +148,10 @@ final class Facts implements SiteReport.Facts {
   @Override
   public Optional<Note> note(long number, long position) {
     return notes.forReportAt(number, position);
+  }
+
+  @Override
+  public long withdrawalsDigest() {
+    return withdrawals.list().id().digest();
   }
 }

@@ -26,6 +26,7 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
   private final StoreOptions options;
   private final Consumer<CorruptStoreException> onDamage;
   private volatile @Nullable Contents contents;
+  private volatile int erasedBeforeRestore;
 
   /**
    * @param scratch a folder on the same file system as the checkpoints
@@ -44,6 +45,16 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is loading its state");
     }
     return current;
+  }
+
+  /**
+   * See {@code WithdrawalsState.erased_at_purge}. It never falls, since views outlive a restore.
+   */
+  public int erasedAtPurge() {
+    Contents current = contents;
+    return Math.max(
+        erasedBeforeRestore,
+        current == null ? 0 : current.withdrawals().progress().getErasedAtPurge());
   }
 
   @Override
@@ -107,6 +118,7 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
 
   @Override
   public void close() {
+    erasedBeforeRestore = erasedAtPurge();
     Contents old = contents;
     contents = null;
     if (old != null) {

@@ -22,6 +22,9 @@ public interface SiteViews {
   /** The rows of the correction parts that the log had not settled by a version that is open. */
   long rowsWaitingAt(SiteVersion version);
 
+  /** A query that knows of fewer erased patients must not use the views that were opened so far. */
+  int erasedPatients();
+
   /** False while the replica starts, rejoins, or holds less than its site has acknowledged. */
   boolean isServing();
 

@@ -150,6 +150,7 @@ final class WriteApplier {
     }
     List<Event> events = store.newBatch();
     new EventStreamReader(write.getEvents().newInput()).transferTo(events::add);
+    facts.withdrawals.noteMentions(stamp, events.stream().map(Event::patient));
     List<String> newNames =
         events.stream()
             .filter(event -> !event.deleted())

@@ -11,7 +11,6 @@ import org.halvern.replication.Replica;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Erasure;
 import org.halvern.site.proto.Source;
-import org.halvern.site.state.Commands;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.Sources;
@@ -61,12 +60,17 @@ public final class Eraser {
       long oldest =
           reporter.report(Deadline.after(EventWriter.TIMEOUT)).getOldestReadablePosition();
       if (sources.lastEmptiedBy(oldest) > state.contents().expiredBefore()) {
-        apply(Command.newBuilder().setExpireBefore(oldest));
+        log.apply(Command.newBuilder().setExpireBefore(oldest));
       }
       erase(true);
     } catch (Refusal _) {
       // With no ledger or no leader nothing can have expired just now, so the backup goes ahead.
     }
+  }
+
+  /** Whether no load is under way at any replica. Blanking a name would make it start again. */
+  boolean isQuiet() {
+    return !log.siblings().anyLoads() && state.contents().loads().size() == 0;
   }
 
   /** Among the patients from one number up to another. */
@@ -90,6 +94,7 @@ public final class Eraser {
     if (!contents.equals(known)) {
       known = contents;
       rowsErasedThrough = 0;
+      historyForgottenAt = 0;
     }
     Sources sources = contents.sources();
     long through = sources.lastEmptiedBy(contents.expiredBefore());
@@ -103,10 +108,13 @@ public final class Eraser {
     if (mayLog && through > sources.emptiedThrough()) {
       logErasure(contents, through);
     }
-    long erasedAt = sources.erasedAt();
-    if (erasedAt > historyForgottenAt && rowsErasedThrough >= sources.emptiedThrough()) {
+    // Read first, so that the files are rewritten for every purge before it.
+    long erasedAt = Math.max(sources.erasedAt(), contents.withdrawals().progress().getScrubbedAt());
+    if (contents.store().erasePurged()
+        && erasedAt > historyForgottenAt
+        && rowsErasedThrough >= sources.emptiedThrough()) {
       log.replica().forgetHistory(erasedAt);
-      historyForgottenAt = erasedAt;
+      historyForgottenAt = log.replica().hasForgotten(erasedAt) ? erasedAt : historyForgottenAt;
     }
   }
 
@@ -130,15 +138,20 @@ public final class Eraser {
     if (unused.isEmpty() && through == 0) {
       return;
     }
+    logErasure(unused, unusedAt, through);
+  }
+
+  /** Has the names blanked that have had no event since a position, and the log dropped. */
+  void logErasure(Iterable<Integer> unused, long unusedAt, long through) {
     // Only a full file of the log can be deleted, and an idle site would never fill its last.
     var filler = ByteString.copyFrom(new byte[FILLER_BYTES]);
     for (int bytes = 0; bytes <= Replica.MAX_LOG_FILE_BYTES; bytes += FILLER_BYTES) {
-      apply(Command.newBuilder().setFiller(filler));
+      log.apply(Command.newBuilder().setFiller(filler));
     }
     for (List<Integer> some : Iterables.partition(unused, PATIENTS_PER_ENTRY)) {
-      apply(Command.newBuilder().setErasure(erasure(unusedAt).addAllPatients(some)));
+      log.apply(Command.newBuilder().setErasure(erasure(unusedAt).addAllPatients(some)));
     }
-    apply(Command.newBuilder().setErasure(erasure(unusedAt).setEmptiedThrough(through)));
+    log.apply(Command.newBuilder().setErasure(erasure(unusedAt).setEmptiedThrough(through)));
   }
 
   private static Erasure.Builder erasure(long unusedAt) {
@@ -157,12 +170,5 @@ public final class Eraser {
       }
     }
     return unused;
-  }
-
-  /** Returns once this replica has applied the command. */
-  private void apply(Command.Builder command) {
-    Replica replica = log.replica();
-    replica.await(
-        replica.propose(Commands.encode(command), EventWriter.TIMEOUT).mark(), EventWriter.TIMEOUT);
   }
 }

@@ -1,7 +1,6 @@
 package org.halvern.site.write;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.halvern.node.Deadline;
 import org.halvern.site.state.SiteState;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +16,17 @@ public final class OrphanedNames {
   private final SiteLog log;
   private final SiteState state;
   private final Eraser eraser;
-  private final BooleanSupplier anyoneLoads;
+
   private final Duration orphanAge;
   private int checkedBound;
   private @Nullable Watch watch;
 
-  /**
-   * @param anyoneLoads at any replica. An erasure would make such a load start again.
-   */
-  public OrphanedNames(
-      SiteLog log,
-      SiteState state,
-      Eraser eraser,
-      BooleanSupplier anyoneLoads,
-      Duration orphanAge) {
+  public OrphanedNames(SiteLog log, SiteState state, Eraser eraser, Duration orphanAge) {
+
     this.log = log;
     this.state = state;
     this.eraser = eraser;
-    this.anyoneLoads = anyoneLoads;
+
     this.orphanAge = orphanAge;
   }
 
@@ -46,19 +38,15 @@ public final class OrphanedNames {
     } else if (watch == null) {
       int bound = state.contents().store().patients().nextNumber();
       watch = bound == checkedBound ? null : new Watch(bound, Deadline.after(orphanAge));
-    } else if (watch.due.passed() && isQuiet()) {
+    } else if (watch.due.passed() && eraser.isQuiet()) {
       int bound = watch.bound;
       watch = null;
       // An erasure may come to nothing, so they count as checked only once none is found.
       if (!eraser.hasUnusedNames(checkedBound, bound)) {
         checkedBound = bound;
-      } else if (isQuiet()) {
+      } else if (eraser.isQuiet()) {
         eraser.eraseUnusedNames();
       }
     }
-  }
-
-  private boolean isQuiet() {
-    return !anyoneLoads.getAsBoolean() && state.contents().loads().size() == 0;
   }
 }

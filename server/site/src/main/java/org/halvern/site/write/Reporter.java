@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.halvern.ledger.LineageRefusal;
@@ -126,6 +127,14 @@ public final class Reporter {
   public Optional<String> problem() {
     return Optional.ofNullable(lastFailure)
         .map(failure -> "writes are not acknowledged: " + Failures.unwrap(failure).getMessage());
+  }
+
+  /** The digest of the ledger's list at the last report, unless that failed. */
+  OptionalLong withdrawalsAtLedger() {
+    Standing known = latest;
+    return known == null || lastFailure != null
+        ? OptionalLong.empty()
+        : OptionalLong.of(known.getWithdrawals());
   }
 
   /** Whether the ledger may lack something that this replica has applied. */

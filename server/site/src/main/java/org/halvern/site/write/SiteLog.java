@@ -131,6 +131,11 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
     return replica.propose(Commands.encode(command), deadline.left()).mark();
   }
 
+  /** Likewise, and returns once this replica has applied it. */
+  void apply(Command.Builder command) {
+    replica.await(record(command, Deadline.after(EventWriter.TIMEOUT)), EventWriter.TIMEOUT);
+  }
+
   /** A command that changes nothing, and so only gives a mark after all that is committed. */
   static Command.Builder nothing() {
     return Command.newBuilder().setDecisions(Decisions.getDefaultInstance());

@@ -423,7 +423,7 @@ class SiteStateTest {
 
     assertThatThrownBy(() -> state.apply(new LogEntry(next(), ByteBuffer.wrap(command), List.of())))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageStartingWith("a log entry has format 5, but this release reads format 4");
+        .hasMessageStartingWith("a log entry has format 6, but this release reads format 5");
   }
 
   @Test

@@ -1,0 +1,145 @@
+package org.halvern.cli.admin;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.halvern.cli.common.ExitCode;
+import org.halvern.cli.common.InputFiles;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.WithdrawalsClient;
+import org.halvern.client.WithdrawalsClient.Erasure;
+import org.halvern.model.Refusal;
+import org.halvern.model.Texts;
+import org.halvern.model.Withdrawals;
+import org.halvern.node.Deadline;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "withdraw",
+    description = {
+      "Takes patients out of every answer, on every snapshot.",
+      "Their later events are saved, and stay hidden. Most sites must be up."
+    })
+public final class WithdrawCommand extends LedgerCommand {
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** A site that is only electing a leader is not reported as missing. */
+  private static final Duration MOST_WAIT_FOR_MISSING = Duration.ofSeconds(5);
+
+  /** An unknown pseudonym is no error, so a table read as a list would withdraw nobody. */
+  private static final CharMatcher OF_A_TABLE =
+      CharMatcher.anyOf("\",;").or(CharMatcher.javaIsoControl());
+
+  @Option(
+      names = "--erase",
+      description = "Also removes their events from every site's files. It cannot be undone.")
+  private boolean erase;
+
+  @Option(names = "--undo", description = "Shows withdrawn patients again.")
+  private boolean undo;
+
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      description = "Reads pseudonyms from this file, one on each line.")
+  private @Nullable Path file;
+
+  @Parameters(
+      arity = "0..*",
+      paramLabel = "PATIENT",
+      description = "Pseudonyms as answers list them, such as p17 or local:north:17.")
+  private List<String> given = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (erase && undo) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "give --erase or --undo, not both");
+    }
+    List<String> patients = patients();
+    List<List<String>> batches = Lists.partition(patients, Withdrawals.MAX_PER_REQUEST);
+    String count = counted(patients.size(), "patient");
+    try (HalvernClient client = cluster.client()) {
+      var withdrawals = new WithdrawalsClient(client);
+      if (undo) {
+        batches.forEach(withdrawals::undo);
+        out().println("Undid the withdrawal of " + count + ".");
+      } else if (erase) {
+        batches.forEach(withdrawals::erase);
+        out().println("Withdrew " + count + " for good. Waiting for the sites to erase them.");
+        out().flush();
+        return report(awaitErasure(withdrawals));
+      } else {
+        batches.forEach(withdrawals::hide);
+        out().println("Withdrew " + count + ". The sites keep their events until --erase.");
+      }
+    }
+    return ExitCode.DONE;
+  }
+
+  private static Erasure awaitErasure(WithdrawalsClient withdrawals) throws InterruptedException {
+    Deadline giveUp = Deadline.after(MOST_WAIT_FOR_MISSING);
+    while (true) {
+      Erasure now = withdrawals.erasure();
+      if (!now.erasing().isEmpty()) {
+        giveUp = Deadline.after(MOST_WAIT_FOR_MISSING);
+      } else if (now.isComplete() || giveUp.passed()) {
+        return now;
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private int report(Erasure erasure) {
+    out()
+        .println(
+            erasure.isComplete()
+                ? "They are erased from every node's files."
+                : ("Not confirmed by %s, where some node does not answer. It erases them once it"
+                        + " is back; repeat this command to confirm that.")
+                    .formatted(String.join(", ", erasure.missing())));
+    out()
+        .println(
+            "Older backups keep them, and so does each folder that a data set was loaded from,"
+                + " until its next load.");
+    return erasure.isComplete() ? ExitCode.DONE : ExitCode.INCOMPLETE;
+  }
+
+  private List<String> patients() throws IOException {
+    List<String> patients =
+        Stream.concat(given.stream(), file == null ? Stream.empty() : linesOf(file))
+            .map(Texts::normalName)
+            .distinct()
+            .toList();
+    if (patients.isEmpty()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "name at least one PATIENT, or a file with -f");
+    }
+    return patients;
+  }
+
+  private static Stream<String> linesOf(Path file) throws IOException {
+    List<String> lines =
+        InputFiles.text(file, Files.readAllBytes(InputFiles.requireReadable(file)))
+            .lines()
+            .map(Texts::normalName)
+            .toList();
+    for (int line = 0; line < lines.size(); line++) {
+      if (OF_A_TABLE.matchesAnyOf(lines.get(line))) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            ("%s, line %d: give one pseudonym on each line, with no quotes and no other columns."
+                    + " One that has a quote, comma or semicolon can be given as an argument")
+                .formatted(file, line + 1));
+      }
+    }
+    return lines.stream().filter(line -> !line.isEmpty());
+  }
+}

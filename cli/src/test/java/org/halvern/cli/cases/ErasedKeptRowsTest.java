@@ -1,0 +1,130 @@
+package org.halvern.cli.cases;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.halvern.cli.Run;
+import org.halvern.formats.kept.KeptRow;
+import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.kept.SourceFolder;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Looks for erased patients in the rows that the loading command keeps. */
+final class ErasedKeptRowsTest {
+  @TempDir private static Path folder;
+  private static InProcessCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new InProcessCluster(folder.resolve("cluster"), List.of("a"));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aSitesOwnIdIsNotTheNetworksPseudonym() throws IOException {
+    run("load", "--site", "a", "--ids", "local", conditions("1,7001,2020", "2,7002,2020"));
+    run("withdraw", "--erase", "local:a:7001", "7002");
+    assertThat(kept("omop")).contains("7001");
+
+    Path other = Files.writeString(folder.resolve("x.csv"), "patient,code,time\np,X,2020-01-01\n");
+    run("load", "--site", "a", other);
+    assertThat(kept("omop")).contains("7002").doesNotContain("7001");
+
+    run("load", "--site", "a", "--add", conditions("3,7001,2021", "4,7002,2021"));
+    assertThat(kept("omop")).contains("7002").doesNotContain("7001");
+    assertThat(run("query", "--members", "\"LOCAL:5\" THEN \"LOCAL:5\"").out())
+        .startsWith("1 ")
+        .contains("local:a:7002");
+  }
+
+  @Test
+  void resourcesOfAMergedRecordAndOfAnIdentifierGoToo() throws IOException {
+    Path first =
+        resources(
+            "{'resourceType':'Patient','id':'old','birthDate':'1931-01-01',"
+                + "'link':[{'type':'replaced-by','other':{'reference':'Patient/gone'}}]}",
+            "{'resourceType':'Patient','id':'gone','birthDate':'1932-01-01',"
+                + "'identifier':[{'system':'s','value':'v'}]}",
+            "{'resourceType':'Patient','id':'stays','birthDate':'1933-01-01'}",
+            condition("ofOld", "'reference':'Patient/old'"),
+            condition("ofGone", "'reference':'Patient/gone'"),
+            condition("ofNumber", "'identifier':{'system':'s','value':'v'}"),
+            condition("ofStays", "'reference':'Patient/stays'"));
+    run("load", "--site", "a", first);
+    String[] secrets = {"ofOld", "ofGone", "ofNumber", "1931-", "1932-"};
+    assertThat(kept("fhir")).contains(secrets);
+
+    run("withdraw", "--erase", "gone");
+    run("load", "--site", "a", resources(condition("ofLater", "'reference':'Patient/old'")));
+    assertThat(kept("fhir")).contains("ofStays", "1933-").doesNotContain(secrets);
+    assertThat(kept("fhir")).doesNotContain("ofLater");
+    assertThat(run("query", "--members", "\"SNOMED:*\"").out()).startsWith("1 ").contains("stays");
+  }
+
+  /** Each row is a key, a person and a year. */
+  private static Path conditions(String... rows) throws IOException {
+    Path extract = Files.createTempDirectory(folder, "omop");
+    Files.writeString(
+        extract.resolve("condition_occurrence.csv"),
+        "condition_occurrence_id,person_id,condition_start_date,condition_concept_id\n"
+            + String.join("-01-01,5\n", rows)
+            + "-01-01,5\n");
+    Files.writeString(
+        extract.resolve("concept.csv"),
+        "concept_id,concept_name,vocabulary_id,concept_code\n5,Five,LOCAL,5\n");
+    return extract;
+  }
+
+  private static String condition(String id, String subject) {
+    return ("{'resourceType':'Condition','id':'%s','subject':{%s},'onsetDateTime':'2020-01-01',"
+            + "'code':{'coding':[{'system':'http://snomed.info/sct','code':'38341003'}]}}")
+        .formatted(id, subject);
+  }
+
+  private static Path resources(String... lines) throws IOException {
+    Path export = Files.createTempDirectory(folder, "fhir");
+    Files.writeString(export.resolve("all.ndjson"), String.join("\n", lines).replace('\'', '"'));
+    return export;
+  }
+
+  /** The rows as text, and the lists of their owners as they lie on disk. */
+  private static String kept(String source) throws IOException {
+    Path path = folder.resolve("cluster/sources/a").resolve(source);
+    var text = new StringBuilder();
+    try (Stream<Path> files = Files.list(path)) {
+      List<Path> lists = files.filter(file -> file.toString().endsWith(".owners")).toList();
+      assertThat(lists).as("runs, of which an older one could have outdated rows").hasSize(1);
+      text.append(Files.readString(lists.getFirst(), ISO_8859_1));
+    }
+    try (var kept = SourceFolder.lock(path, () -> {});
+        RowStore store = kept.open(kept.newest(List.of()))) {
+      store.forEachOwner(
+          owner -> {
+            for (KeptRow row : store.rowsOf(owner)) {
+              synchronized (text) {
+                text.append(new String(row.body(), ISO_8859_1));
+              }
+            }
+          });
+      kept.drop(store.change());
+    }
+    return text.toString();
+  }
+
+  private static Run run(Object... words) {
+    return cluster.run(List.of(), words).succeeded();
+  }
+}

@@ -1,0 +1,62 @@
+package org.halvern.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.halvern.model.Withdrawals;
+
+/**
+ * Takes patients out of the network, at most {@link Withdrawals#MAX_PER_REQUEST} in a call. All but
+ * {@link #listAt} need an admin's token.
+ */
+public record WithdrawalsClient(HalvernClient client) {
+  private static final String PATH = "/v1/admin/withdrawals";
+
+  /**
+   * How far the nodes have got. Each name is that of a site or of a ledger node.
+   *
+   * @param erasing still at work
+   * @param missing out of reach, wholly or in part; they erase once they are back
+   */
+  public record Erasure(List<String> erasing, List<String> missing) {
+    private static Erasure in(JsonNode reply) {
+      return new Erasure(
+          ClientJson.strings(reply.required("erasing")),
+          ClientJson.strings(reply.required("missing")));
+    }
+
+    public boolean isComplete() {
+      return erasing.isEmpty() && missing.isEmpty();
+    }
+  }
+
+  /** Once this returns, no answer on any snapshot has the patients. */
+  public void hide(List<String> patients) {
+    client.callLedger("POST", PATH, Map.of("patients", patients));
+  }
+
+  /** Refused with {@code CONFLICT}, and nothing changed, if one of them was erased. */
+  public void undo(List<String> patients) {
+    client.callLedger("POST", PATH, Map.of("patients", patients, "undo", true));
+  }
+
+  /** Hides them for good, and has every site begin to erase their events. */
+  public Erasure erase(List<String> patients) {
+    return Erasure.in(client.callLedger("POST", PATH, Map.of("patients", patients, "erase", true)));
+  }
+
+  /** Of all patients who were erased so far. */
+  public Erasure erasure() {
+    return Erasure.in(client.callLedger("GET", PATH, null));
+  }
+
+  /** As hashes. A token that may write to the site, and not export it, gets only the erased. */
+  public Withdrawals listAt(String site) throws IOException {
+    try (InputStream body = client.downloadFromSite(site, "/v1/withdrawals")) {
+      return Withdrawals.decode(ByteBuffer.wrap(body.readAllBytes()));
+    }
+  }
+}

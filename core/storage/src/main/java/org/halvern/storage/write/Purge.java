@@ -1,0 +1,127 @@
+package org.halvern.storage.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.halvern.model.Background;
+import org.halvern.model.Details;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.Content;
+import org.halvern.storage.state.Kills;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.RowSource;
+import org.halvern.storage.state.StoreState;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Takes some patients' rows out of every version. A correction leaves a retraction in its place, or
+ * a late copy of what it corrected, which may be another patient's event, would count again.
+ */
+public final class Purge {
+  /** Every version sees a kill with this stamp, and every rewrite drops its row. */
+  private static final long FROM_THE_START = 0;
+
+  private static final int HEAP_BYTES_PER_RETRACTION = 200;
+
+  private final StoreState state;
+  private final StandingRows standing;
+  private final Map<RowSource, RoaringBitmap> rows = new ConcurrentHashMap<>();
+  private final Kills.Batch waitingKills = new Kills.Batch();
+  private int retractions;
+  private long removed;
+
+  public Purge(StoreState state, RoaringBitmap patients) {
+    this.state = state;
+    standing = new StandingRows(state);
+    List<Layer> layers = new ArrayList<>();
+    state.layers().forEach(layers::add);
+    // Writes wait for this, so it never gives way.
+    Background.ALONE.forEach(
+        "purge",
+        layers.size(),
+        at -> rows.put(layers.get(at).source(), rowsOf(patients, layers.get(at))));
+  }
+
+  /** Whether the layer has yet to be rewritten without such rows. */
+  public static boolean hasLeftRowsIn(Layer layer) {
+    return layer.kills().hasMassAt(FROM_THE_START);
+  }
+
+  private static RoaringBitmap rowsOf(RoaringBitmap patients, Layer layer) {
+    var found = new RoaringBitmap();
+    RowSource source = layer.source();
+    if (source instanceof Segment segment
+        && !patients.intersects(segment.firstPatient, segment.lastPatient + 1L)) {
+      return found;
+    }
+    for (int row = 0; row < layer.rows(); row++) {
+      if (patients.contains(source.patient(row))) {
+        found.add(row);
+      }
+    }
+    found.andNot(source.retractions(layer.rows()));
+    layer.kills().removeKilled(found, stamp -> stamp == FROM_THE_START);
+    return found;
+  }
+
+  /** Appends to the open tail, and returns the state without the rows. Once only. */
+  public StoreState apply() {
+    for (Layer layer : state.layers()) {
+      for (int row : rowsIn(layer)) {
+        if (standing.stands(layer.source(), row)) {
+          removed++;
+          if (layer.source().revision(row) > 1) {
+            retract(layer.source(), row);
+          }
+        }
+      }
+    }
+    Layer open = state.tails().getLast();
+    var grown =
+        new Layer(open.source(), open.rows() + retractions, open.kills().with(waitingKills));
+    return state
+        .mapLayers(layer -> layer.equals(open) ? grown : layer)
+        .mapLayers(layer -> layer.with(layer.kills().with(FROM_THE_START, rowsIn(layer))));
+  }
+
+  /** The rows that still stood, on which all replicas agree. */
+  public long removed() {
+    return removed;
+  }
+
+  private RoaringBitmap rowsIn(Layer layer) {
+    return requireNonNull(rows.get(layer.source()));
+  }
+
+  /** The retraction shares the fate of any waiting part that made the row, or would replace it. */
+  private void retract(RowSource source, int row) {
+    long born = source.born(row);
+    String id = source.id(row);
+    int number =
+        state
+            .tails()
+            .getLast()
+            .tail()
+            .append(
+                id,
+                source.revision(row),
+                state.waiting().contains(born) ? born : state.stamp(),
+                Content.retraction(Details.ERASED.withSource(source.variant(row).source())),
+                null,
+                HEAP_BYTES_PER_RETRACTION + id.length());
+    retractions++;
+    var _ =
+        standing.hasKill(
+            source,
+            row,
+            kill -> {
+              if (state.waiting().contains(kill)) {
+                waitingKills.add(number, kill);
+              }
+              return false;
+            });
+  }
+}

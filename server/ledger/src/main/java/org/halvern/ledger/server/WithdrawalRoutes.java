@@ -1,0 +1,167 @@
+package org.halvern.ledger.server;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.RequestKey;
+import org.halvern.ledger.wire.ErasureProgress;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.WithdrawalsNow;
+import org.halvern.model.Refusal;
+import org.halvern.model.Texts;
+import org.halvern.model.Withdrawals;
+import org.halvern.model.Withdrawals.Order;
+import org.halvern.node.NodeContext;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.http.Json;
+
+/** Withdraws patients, in the steps of journal/withdrawing-a-patient.md. */
+record WithdrawalRoutes(
+    NodeContext node, LedgerMachine machine, LedgerAdmin admin, WitnessQuorum witnesses) {
+  private static final String PATH = "/v1/admin/withdrawals";
+  private static final int MAX_BODY_BYTES = 32 << 20;
+
+  void addTo(HttpServer http) {
+    http.post(PATH, Permission.ADMIN, this::withdraw);
+    http.get(
+        PATH,
+        Permission.ADMIN,
+        (request, _) -> Json.send(request, 200, withProgress(describe(sureList()))));
+  }
+
+  private void withdraw(Context request, Principal who) throws IOException, InterruptedException {
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("patients", "erase", "undo"));
+    Order order = orderIn(body);
+    List<String> patients = patientsIn(body.path("patients"));
+    byte[] keys = Withdrawals.keysOf(patients);
+    LedgerAdmin once =
+        admin.under(
+            new RequestKey(
+                RequestKey.of(request).text() + order + Hashing.sha256().hashBytes(keys)));
+
+    // The ledger would remember its refusal, and give it to every retry.
+    var _ = sureList();
+    WithdrawalsNow ballot = once.takeBallot(who.name());
+    spread(ballot, "most sites must be up to keep a withdrawal; repeat this once they are");
+    once.changeWithdrawals(who.name(), keys, order, ballot);
+    WithdrawalsNow now =
+        spread(
+            ballot,
+            "this has taken effect, but too few sites keep it to outlast a loss of the ledger;"
+                + " repeat it once most sites are up");
+
+    ObjectNode reply = describe(now).put("patients", patients.size());
+    Json.send(request, 200, order == Order.ERASE ? withProgress(reply) : reply);
+  }
+
+  private WithdrawalsNow sureList() {
+    WithdrawalsNow now = admin.withdrawals();
+    if (now.getInDoubt()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "the ledger has restarted or was rebuilt, and does not know who has withdrawn until it"
+              + " has heard from half of the sites; see \"halvern status\"");
+    }
+    return now;
+  }
+
+  /** The last call shows that the sites had their lists from a ledger that knew all of this act. */
+  private WithdrawalsNow spread(WithdrawalsNow ballot, String otherwise)
+      throws InterruptedException {
+    if (!witnesses.spreadWithdrawals()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, otherwise);
+    }
+    WithdrawalsNow now = sureList();
+    if (now.getEpoch() != ballot.getEpoch()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE, "the ledger was rebuilt meanwhile; make a new request");
+    }
+    return now;
+  }
+
+  private static ObjectNode describe(WithdrawalsNow list) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("withdrawn", list.getHidden())
+        .put("erased", list.getErased());
+  }
+
+  /** The ledger's nodes drop the pseudonyms only once the sites have, so they are asked last. */
+  private ObjectNode withProgress(ObjectNode reply) {
+    Set<String> erasing = new TreeSet<>();
+    Set<String> silent = new TreeSet<>();
+    for (Role role : List.of(Role.SITE, Role.LEDGER)) {
+      List<NodeConfig> asked =
+          node.cluster().nodes(role).stream()
+              .filter(each -> role != Role.SITE || !machine.isRetired(each.requireSite()))
+              .toList();
+      Map<NodeConfig, ErasureProgress> heard =
+          SiteWitness.ask(
+              node,
+              asked,
+              LedgerMethods.ERASURE,
+              Nothing.getDefaultInstance(),
+              SiteWitness.LONG_TIMEOUT);
+      for (NodeConfig each : asked) {
+        ErasureProgress progress = heard.get(each);
+        if (progress == null || !progress.getDone()) {
+          (progress == null ? silent : erasing)
+              .add(Objects.requireNonNullElse(each.site(), each.name()));
+        }
+      }
+    }
+    return reply
+        .put("complete", erasing.isEmpty() && silent.isEmpty())
+        .putPOJO("erasing", erasing)
+        .putPOJO("missing", silent);
+  }
+
+  private static Order orderIn(JsonNode body) {
+    boolean erases = flag(body, "erase");
+    boolean undoes = flag(body, "undo");
+    if (erases && undoes) {
+      throw bad("give \"erase\" or \"undo\", not both");
+    }
+    return erases ? Order.ERASE : undoes ? Order.UNDO : Order.HIDE;
+  }
+
+  private static boolean flag(JsonNode body, String name) {
+    if (body.hasNonNull(name) && !body.path(name).isBoolean()) {
+      throw bad("\"" + name + "\" must be true or false");
+    }
+    return body.path(name).booleanValue();
+  }
+
+  private static List<String> patientsIn(JsonNode list) {
+    if (!list.isArray() || list.isEmpty() || !list.valueStream().allMatch(JsonNode::isTextual)) {
+      throw bad("\"patients\" must list at least one pseudonym, each as text");
+    }
+    List<String> patients =
+        list.valueStream().map(name -> Texts.normalName(name.asText())).distinct().toList();
+    if (patients.contains("")) {
+      throw bad("a pseudonym in \"patients\" is empty");
+    } else if (patients.size() > Withdrawals.MAX_PER_REQUEST) {
+      throw new Refusal(
+          Refusal.Kind.TOO_LARGE,
+          "a request has at most " + Withdrawals.MAX_PER_REQUEST + " patients; send several");
+    }
+    return patients;
+  }
+
+  private static Refusal bad(String problem) {
+    return new Refusal(Refusal.Kind.BAD_INPUT, problem);
+  }
+}

@@ -1,0 +1,193 @@
+package org.halvern.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.ledger.Refusals.assertRefused;
+import static org.halvern.model.Refusal.Kind.CONFLICT;
+import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.ledger.wire.Review;
+import org.halvern.ledger.wire.WithdrawalsNow;
+import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
+import org.halvern.model.Withdrawals.Order;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class WithdrawnPatientsTest extends ThreeSites {
+  @BeforeEach
+  void giveEachSiteAPatient() {
+    for (SiteLog site : List.of(a, b, c)) {
+      site.appendPatients(List.of("p"));
+      site.report();
+    }
+  }
+
+  @Test
+  void aLedgerFromNothingAsksNoSiteUntilHalfHaveHandedTheirListsIn() {
+    act(Order.HIDE, a, b);
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+
+    c.report();
+    assertThat(gone(ledger.newest())).containsExactly("a", "b", "c");
+    assertRefused(UNAVAILABLE, () -> ledger.admin.takeBallot("admin"));
+    assertRefused(UNAVAILABLE, a::report);
+
+    exchange(a);
+    a.report();
+    ledger.restartFromCheckpoint();
+    assertThat(gone(ledger.newest())).containsExactly("b");
+    assertThat(list().hides("p")).isTrue();
+  }
+
+  @Test
+  void aSiteWithNoPatientsVouchesForNothing() {
+    act(Order.HIDE, a, b);
+    ledger.refound("a", "b", "c", "new");
+    ledger.rebuild(0, "a", "b", "c", "new");
+    c.report();
+    ledger.site("new").write();
+    assertThat(gone(ledger.newest())).containsExactly("a", "b", "c", "new");
+  }
+
+  @Test
+  void aRolledBackLedgerAsksNoSiteOnAnOldSnapshotEither() {
+    Snapshot old = ledger.newest();
+    Path copy = ledger.copy();
+    act(Order.HIDE, a, b);
+    ledger.rollBackTo(copy);
+    restartConfirming("c");
+    assertThat(gone(old)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aFailedUndoThatOneSiteKeptLosesToALaterWithdrawal() {
+    act(Order.HIDE, a, b, c);
+    loseAnActAndThen(Order.UNDO, Order.HIDE);
+    assertThat(list().hides("p")).isTrue();
+  }
+
+  @Test
+  void aFailedWithdrawalThatOneSiteKeptLosesToALaterUndo() {
+    loseAnActAndThen(Order.HIDE, Order.UNDO);
+    assertThat(list().hides("p")).isFalse();
+  }
+
+  private void loseAnActAndThen(Order failed, Order later) {
+    WithdrawalsNow ballot = ledger.admin.takeBallot("admin");
+    exchange(a, b, c);
+    Path copy = ledger.copy();
+    change(failed, ballot);
+    exchange(c);
+    ledger.rollBackTo(copy);
+    restartConfirming("a", "b");
+
+    act(later, a, b);
+    ledger.rebuild(0, "a", "b", "c");
+    exchange(c, a, b);
+    Stream.of(a, b, c).forEach(SiteLog::report);
+    assertThat(gone(ledger.newest())).isEmpty();
+  }
+
+  @Test
+  void aBallotIsVoidAfterARebuild() {
+    WithdrawalsNow ballot = ledger.admin.takeBallot("admin");
+    exchange(a, b, c);
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(a, b, c).forEach(SiteLog::report);
+    assertRefused(UNAVAILABLE, () -> change(Order.UNDO, ballot));
+  }
+
+  @Test
+  void anErasureIsNotUndone() {
+    act(Order.ERASE, a, b);
+    act(Order.HIDE, a, b);
+    assertRefused(CONFLICT, () -> act(Order.UNDO, a, b));
+    assertThat(list().erases("p")).isTrue();
+  }
+
+  @Test
+  void aSiteCannotAddToTheListUnasked() {
+    a.withdrawals =
+        Withdrawals.of(ByteBuffer.wrap(Withdrawals.keysOf(List.of("p"))), Order.ERASE, 1);
+    exchange(a);
+    assertThat(list().hides("p")).isFalse();
+  }
+
+  @Test
+  void aNewSiteEntersSnapshotsOnlyWithTheList() {
+    act(Order.HIDE, a, b);
+    ledger.admin.addSite("admin", "d");
+    SiteLog d = ledger.site("d");
+    assertRefused(UNAVAILABLE, d::write);
+    exchange(d);
+    d.report();
+    assertThat(ledger.newest().sites()).containsKey("d");
+  }
+
+  @Test
+  void aSnapshotNamesTheListOfTheMomentAndSaysWhetherThatHidesOthers() {
+    Snapshot before = ledger.newest();
+    List<String> many = IntStream.range(0, 100_000).mapToObj(n -> "q" + n).toList();
+    ledger.admin.changeWithdrawals(
+        "admin", Withdrawals.keysOf(many), Order.HIDE, ledger.admin.takeBallot("admin"));
+    Snapshot between = ledger.newest();
+    act(Order.HIDE, a, b);
+    Snapshot after = ledger.newest();
+    act(Order.HIDE, a, b);
+
+    assertThat(found(before).snapshot().directory().hidesOthers()).isTrue();
+    assertThat(found(after).snapshot().directory().hidesOthers()).isFalse();
+    assertThat(listOf(found(before).snapshot()).hidden()).isEqualTo(100_001);
+    assertThat(listOf(between).hidden()).isEqualTo(100_000);
+  }
+
+  private void act(Order order, SiteLog... told) {
+    WithdrawalsNow ballot = ledger.admin.takeBallot("admin");
+    exchange(told);
+    change(order, ballot);
+    exchange(told);
+  }
+
+  private void change(Order order, WithdrawalsNow ballot) {
+    ledger.admin.changeWithdrawals("admin", Withdrawals.keysOf(List.of("p")), order, ballot);
+  }
+
+  private void exchange(SiteLog... sites) {
+    for (SiteLog site : sites) {
+      site.withdrawals =
+          site.withdrawals.merge(new WithdrawalCalls(ledger).exchange(site.name, site.withdrawals));
+    }
+  }
+
+  private void restartConfirming(String... sites) {
+    ledger.review(
+        Review.newBuilder()
+            .setAfterRestart(true)
+            .addAllConfiguredSites(List.of("a", "b", "c"))
+            .addAllConfirmedSites(List.of(sites))
+            .setWitnessed(sites.length > 1));
+  }
+
+  private Withdrawals list() {
+    return listOf(ledger.newest());
+  }
+
+  private Withdrawals listOf(Snapshot snapshot) {
+    return new WithdrawalCopies(ledger).named(snapshot.directory().withdrawals()).join();
+  }
+
+  private Snapshots.Found found(Snapshot snapshot) {
+    return ledger.snapshots.find(snapshot.id(), Ledger.TIMEOUT).join();
+  }
+
+  private Set<String> gone(Snapshot snapshot) {
+    return found(snapshot).goneSites();
+  }
+}

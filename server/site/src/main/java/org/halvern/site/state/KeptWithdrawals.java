@@ -1,0 +1,90 @@
+package org.halvern.site.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.stream.Stream;
+import org.halvern.ledger.WithdrawalCalls;
+import org.halvern.model.Withdrawals;
+import org.halvern.site.proto.PurgePatients;
+import org.halvern.site.proto.WithdrawalsState;
+
+/**
+ * The site's copy of the list of withdrawals, and how far it has got with erasing. One thread
+ * changes it; any may read.
+ */
+public final class KeptWithdrawals {
+  private volatile Withdrawals list;
+
+  /** Without its entries. */
+  private volatile WithdrawalsState progress;
+
+  KeptWithdrawals(WithdrawalsState saved) {
+    list =
+        saved.getEntriesList().stream()
+            .map(piece -> Withdrawals.decode(piece.asReadOnlyByteBuffer()))
+            .reduce(Withdrawals.NONE, Withdrawals::merge);
+    progress = saved.toBuilder().clearEntries().build();
+  }
+
+  public Withdrawals list() {
+    return list;
+  }
+
+  public WithdrawalsState progress() {
+    return progress;
+  }
+
+  synchronized void add(long stamp, ByteString entries) {
+    Withdrawals news = Withdrawals.decode(entries.asReadOnlyByteBuffer()).beyond(list);
+    if (news.id().erased() > 0) {
+      progress = progress.toBuilder().setOrderedAt(stamp).setMentionedAt(stamp).build();
+    }
+    list = list.merge(news);
+  }
+
+  /** Notes the patients whom an entry has, whatever becomes of it. */
+  void noteMentions(long stamp, Stream<String> patients) {
+    if (list.id().erased() > 0 && patients.distinct().anyMatch(list::erases)) {
+      noteMention(stamp);
+    }
+  }
+
+  /**
+   * A load's files are not read here. They can have an erased patient only if one had a number at
+   * some time since the load began.
+   */
+  void noteLoad(long stamp, long begunAt) {
+    if (progress.getMentionedAt() > progress.getScrubbedThrough()
+        || begunAt < progress.getScrubbedAt()) {
+      noteMention(stamp);
+    }
+  }
+
+  private synchronized void noteMention(long stamp) {
+    progress = progress.toBuilder().setMentionedAt(stamp).build();
+  }
+
+  /** It comes before the rows go, so that no query reads the one without the other. */
+  synchronized void notePurge(PurgePatients purge) {
+    WithdrawalsState.Builder next = progress.toBuilder();
+    if (purge.getPatientsCount() > 0) {
+      next.setErasedAtPurge(Math.max(next.getErasedAtPurge(), purge.getErasedInList()));
+    }
+    progress = next.setPurgedThrough(Math.max(next.getPurgedThrough(), purge.getThrough())).build();
+  }
+
+  synchronized void noteScrub(long stamp, long through) {
+    progress =
+        progress.toBuilder()
+            .setScrubbedAt(stamp)
+            .setScrubbedThrough(Math.max(progress.getScrubbedThrough(), through))
+            .build();
+  }
+
+  WithdrawalsState toSaved() {
+    WithdrawalsState.Builder saved = progress.toBuilder();
+    list.encodeInPieces(WithdrawalCalls.PIECE_BYTES)
+        .forEach(piece -> saved.addEntries(UnsafeByteOperations.unsafeWrap(piece)));
+    return saved.build();
+  }
+}

@@ -1,0 +1,105 @@
+package org.halvern.site.write;
+
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.model.Withdrawals;
+import org.halvern.node.Deadline;
+import org.halvern.site.proto.Command;
+import org.halvern.site.proto.PurgePatients;
+import org.halvern.site.proto.WithdrawalsState;
+import org.halvern.site.state.Contents;
+import org.halvern.site.state.SiteState;
+import org.halvern.storage.PatientTable;
+
+/**
+ * Has the leader erase the patients who asked for that, and again whenever they come back. Their
+ * rows go at once, and their names and the log once no load runs. Every step starts from the
+ * replicated state, so a new leader finishes it.
+ */
+public final class PatientEraser {
+  /** A feed that keeps sending such patients gets this much rest for each time that they go. */
+  private static final int REST_PER_WORK = 10;
+
+  private static final Duration LEAST_REST = Duration.ofSeconds(10);
+
+  private final SiteLog log;
+  private final SiteState state;
+  private final Eraser eraser;
+  private final WithdrawalKeeper keeper;
+  private volatile Deadline rest = Deadline.now();
+
+  public PatientEraser(SiteLog log, SiteState state, Eraser eraser, WithdrawalKeeper keeper) {
+    this.log = log;
+    this.state = state;
+    this.eraser = eraser;
+    this.keeper = keeper;
+  }
+
+  /** Does whatever is due. For one thread. */
+  public void tidy() {
+    if (!log.replica().isLeader() || !log.replica().isServing()) {
+      return;
+    }
+    Contents contents = state.contents();
+    WithdrawalsState progress = contents.withdrawals().progress();
+    long due = rest.passed() ? progress.getMentionedAt() : progress.getOrderedAt();
+    if (due > progress.getPurgedThrough()
+        || (due > progress.getScrubbedThrough() && eraser.isQuiet())) {
+      long start = System.nanoTime();
+      erase(contents);
+      rest = Deadline.after(LEAST_REST.plusNanos(REST_PER_WORK * (System.nanoTime() - start)));
+    }
+  }
+
+  private void erase(Contents contents) {
+    long through = contents.progress().position();
+    Withdrawals list = keeper.catchUp();
+    PatientTable table = contents.store().patients();
+    List<Integer> patients =
+        IntStream.range(0, table.nextNumber())
+            .filter(number -> list.erases(table.nameOf(number)))
+            .boxed()
+            .toList();
+    if (contents.isReplaced()) {
+      // The numbers may be those of another history.
+      return;
+    }
+    log.apply(
+        Command.newBuilder()
+            .setPurge(
+                PurgePatients.newBuilder()
+                    .addAllPatients(patients)
+                    .setErasedInList(list.id().erased())
+                    .setThrough(through)));
+    if (eraser.isQuiet()) {
+      eraser.logErasure(patients, through, 0);
+      // A name stays if it has got new events, or its position has expired.
+      if (contents.withdrawals().progress().getMentionedAt() > through
+          || !Iterables.any(patients, number -> list.erases(table.nameOf(number)))) {
+        log.apply(Command.newBuilder().setScrubbedThrough(through));
+      }
+    }
+  }
+
+  /**
+   * Whether this replica's files have nothing that an erased patient had when the ledger was asked
+   * to erase them. Refuses if the site has no leader or no ledger.
+   */
+  public boolean isDone() {
+    Withdrawals wanted = keeper.atLedger();
+    log.apply(SiteLog.nothing());
+    Contents contents = state.contents();
+    boolean knowsAll = wanted.beyond(contents.withdrawals().list()).id().erased() == 0;
+    WithdrawalsState progress = contents.withdrawals().progress();
+    if (!knowsAll
+        || progress.getOrderedAt() > progress.getScrubbedThrough()
+        || !log.replica().hasForgotten(progress.getScrubbedAt())) {
+      return false;
+    }
+    // The ledger drops the names only once it is told.
+    log.siblings().cover(log.replica().applied(), Deadline.after(EventWriter.TIMEOUT));
+    return true;
+  }
+}

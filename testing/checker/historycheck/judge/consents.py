@@ -1,0 +1,62 @@
+"""A patient who has withdrawn is in no later answer, and one whose withdrawal was undone is back."""
+
+from collections import Counter
+from collections.abc import Iterator
+from math import inf
+
+from ..history import NO_ANSWER, NOT_SENT, Consent, Finding, History, Mark, RollCall
+from ..names import Names
+
+_PROMISE = "stays-withdrawn"
+
+
+class ConsentJudge:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        acts = [act for act in history.all(Consent) if act.status not in (NOT_SENT, 409)]
+        volunteers = Names(history.header.tag).volunteers
+        self._acts = {patient: [act for act in acts if patient in act.patients] for patient in volunteers}
+
+    def may_be_erased(self, patient: str | None) -> bool:
+        return any(act.order == "erase" for act in self._acts.get(patient or "", []))
+
+    def hidden_throughout(self, start: float, end: float) -> frozenset[str] | None:
+        """None if it cannot be told who was."""
+        states = {patient: self._may_be_hidden(patient, start, end) for patient in self._acts}
+        is_sure = all(len(each) == 1 for each in states.values())
+        return frozenset(patient for patient, each in states.items() if True in each) if is_sure else None
+
+    def check(self, counts: Counter[str]) -> Iterator[Finding]:
+        for act in self._history.all(Consent):
+            counts[f"withdrawals: {act.order}, {'acknowledged' if act.status == 200 else 'not acknowledged'}"] += 1
+            if not self._is_rightly_answered(act):
+                yield Finding(_PROMISE, act.end, f"{act.order} of {act.patients} got {act.status}")
+        homes = {site for mark in self._history.all(Mark) if mark.name == "volunteers" for site in mark.detail.split()}
+        for call in self._history.all(RollCall):
+            counts["withdrawals: answers checked"] += 1
+            for patient in self._acts:
+                hidden, is_listed = self._may_be_hidden(patient, call.start, call.end), patient in call.members
+                if is_listed and False not in hidden:
+                    yield Finding(_PROMISE, call.end, f"{call.snapshot} lists {patient}, who had withdrawn")
+                elif is_listed and call.torn and homes <= set(call.sites):
+                    yield Finding(_PROMISE, call.end, f"{call.snapshot} has only some events of {patient}")
+                elif not is_listed and call.complete and not call.torn and True not in hidden:
+                    yield Finding(_PROMISE, call.end, f"{call.snapshot} lacks {patient}, who was not withdrawn")
+
+    def _is_rightly_answered(self, act: Consent) -> bool:
+        erasures = [each for patient in act.patients for each in self._acts[patient] if each.order == "erase"]
+        if act.order == "undo" and act.status == 200:
+            return not any(each.status == 200 and each.end < act.start for each in erasures)
+        if act.order == "undo" and act.status == 409:
+            return any(each.start < act.end for each in erasures)
+        return act.status in (200, 503, NO_ANSWER, NOT_SENT)
+
+    def _may_be_hidden(self, patient: str, start: float, end: float) -> set[bool]:
+        """A refused act may still take effect, but not over one that began after the refusal."""
+        acts = [act for act in self._acts[patient] if act.start < end]
+        done = [act for act in acts if act.status == 200 and act.end < start]
+        if any(act.order == "erase" for act in done):
+            return {True}
+        last = max((act.start for act in done), default=-inf)
+        standing = [act for act in acts if act.end >= last or act.status == NO_ANSWER or act.order == "erase"]
+        return {act.order != "undo" for act in standing} | (set() if done else {False})

@@ -201,10 +201,11 @@ final class AnswerText {
       return;
     }
     out.println(heading);
-    for (JsonNode member : members) {
-      JsonNode date = index.path(member.asText());
-      // Not println, which would flush a million times.
-      out.print(printable(member.asText()) + (date.isTextual() ? "\t" + date.asText() : "") + "\n");
+    // Not println, which would flush a million times.
+    if (index.isObject()) {
+      index.forEachEntry((name, time) -> out.print(printable(name) + "\t" + time.asText() + "\n"));
+    } else {
+      members.forEach(member -> out.print(printable(member.asText()) + "\n"));
     }
     out.flush();
   }

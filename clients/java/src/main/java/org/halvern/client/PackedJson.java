@@ -1,5 +1,6 @@
 package org.halvern.client;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParseException;
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.util.AbstractList;
 import java.util.AbstractMap;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
 import org.jspecify.annotations.Nullable;
@@ -68,12 +71,10 @@ final class PackedJson {
 
   private static JsonNode readTextsByName(JsonParser json, JsonToken start) throws IOException {
     expect(json, start, JsonToken.START_OBJECT);
-    NameTable names = new NameTable();
+    NameList names = new NameList();
     NameList texts = new NameList();
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      if (names.intern(name) != texts.size()) {
-        throw new JsonParseException(json, "a patient comes twice");
-      }
+      names.add(name);
       json.nextToken();
       addText(json, texts);
     }
@@ -114,17 +115,30 @@ final class PackedJson {
   }
 
   private static final class TextsByName extends AbstractMap<String, JsonNode> {
-    private final NameTable names;
+    private final NameList names;
     private final NameList texts;
 
-    TextsByName(NameTable names, NameList texts) {
+    /**
+     * Making it takes longer than reading the answer, and most callers only go through them all.
+     */
+    private final Supplier<NameTable> numbers = Suppliers.memoize(this::numbered);
+
+    TextsByName(NameList names, NameList texts) {
       this.names = names;
       this.texts = texts;
     }
 
+    private NameTable numbered() {
+      NameTable table = new NameTable();
+      for (int number = 0; number < names.size(); number++) {
+        checkState(table.intern(names.get(number)) == number, "a patient comes twice");
+      }
+      return table;
+    }
+
     @Override
     public @Nullable JsonNode get(@Nullable Object key) {
-      int number = key instanceof String name ? names.find(name) : NameTable.ABSENT;
+      int number = key instanceof String name ? numbers.get().find(name) : NameTable.ABSENT;
       return number == NameTable.ABSENT ? null : TextNode.valueOf(texts.get(number));
     }
 
@@ -134,7 +148,7 @@ final class PackedJson {
         @Override
         public Iterator<Map.Entry<String, JsonNode>> iterator() {
           return new View<Map.Entry<String, JsonNode>>(
-                  size(), i -> Map.entry(names.names().get(i), TextNode.valueOf(texts.get(i))))
+                  size(), i -> Map.entry(names.get(i), TextNode.valueOf(texts.get(i))))
               .iterator();
         }
 

@@ -1,11 +1,12 @@
 package org.halvern.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.io.StringWriter;
 import java.util.List;
 import org.halvern.formats.table.CellText;
 import org.halvern.model.Period;
@@ -115,48 +116,24 @@ public sealed interface CohortTable {
     }
   }
 
-  /** Writes one table, and leaves its stream open. */
-  final class Writer {
-    /** Where the list separator is a semicolon or a tab, a bare one would start a new cell. */
-    private static final QuoteStrategy OTHER_SEPARATORS =
+  /** Some lines of a table, in UTF-8. */
+  static byte[] csv(List<List<String>> rows) throws IOException {
+    // Where the list separator is a semicolon or a tab, a bare one would start a new cell.
+    QuoteStrategy otherSeparators =
         new QuoteStrategy() {
           @Override
           public boolean quoteValue(int line, int field, String value) {
             return value.indexOf(';') >= 0 || value.indexOf('\t') >= 0;
           }
         };
-
-    private final CohortTable table;
-    private final CsvWriter csv;
-
-    public Writer(CohortTable table, boolean hasExits, OutputStream output) {
-      this.table = table;
-      csv =
-          CsvWriter.builder()
-              .lineDelimiter(LineDelimiter.LF)
-              .quoteStrategy(OTHER_SEPARATORS)
-              .build(output);
-      csv.writeRecord(table.header(hasExits));
+    var text = new StringWriter();
+    try (CsvWriter csv =
+        CsvWriter.builder()
+            .lineDelimiter(LineDelimiter.LF)
+            .quoteStrategy(otherSeparators)
+            .build(text)) {
+      rows.forEach(csv::writeRecord);
     }
-
-    public void write(String patient, long indexTime, long indexDate) throws IOException {
-      write(table.row(patient, indexTime, indexDate));
-    }
-
-    public void write(String patient, Period period) throws IOException {
-      write(table.row(patient, period));
-    }
-
-    private void write(List<String> row) throws IOException {
-      try {
-        csv.writeRecord(row);
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
-      }
-    }
-
-    public void flush() throws IOException {
-      csv.flush();
-    }
+    return text.toString().getBytes(UTF_8);
   }
 }

@@ -1,16 +1,21 @@
 package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
+import org.halvern.formats.Pipeline;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.language.Stage;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
 import org.halvern.model.AsWritten;
+import org.halvern.node.http.Json;
 
 /** Writes an answer as JSON. The lists of patients come last, and are never held as text. */
 record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGenerator json) {
@@ -175,18 +180,45 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
 
   private void members(String field) throws IOException {
     json.writeArrayFieldStart(field);
-    for (Member member : findings().eachMember()) {
-      json.writeString(member.name());
-    }
+    eachMember(JsonGenerator::writeStartArray, (member, to) -> to.writeString(member.name()));
     json.writeEndArray();
   }
 
   private void index() throws IOException {
     json.writeObjectFieldStart("index");
-    for (Member member : findings().eachMember()) {
-      json.writeStringField(member.name(), EventTimes.format(member.index()));
-    }
+    eachMember(
+        JsonGenerator::writeStartObject,
+        (member, to) -> to.writeStringField(member.name(), EventTimes.format(member.index())));
     json.writeEndObject();
+  }
+
+  private interface Item {
+    void write(Member member, JsonGenerator to) throws IOException;
+  }
+
+  /** Fills the open list. Each piece is written as a list of its own, and loses its brackets. */
+  private void eachMember(Pipeline.Sink<JsonGenerator> opening, Item item) throws IOException {
+    var out = (OutputStream) json.getOutputTarget();
+    json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM).flush();
+    var isFirst = new AtomicBoolean(true);
+    MemberPieces.send(
+        findings(),
+        members -> {
+          var bytes = new ByteArrayBuilder();
+          try (JsonGenerator list = Json.FACTORY.createGenerator(bytes)) {
+            opening.accept(list);
+            for (Member member : members) {
+              item.write(member, list);
+            }
+          }
+          return bytes.toByteArray();
+        },
+        list -> {
+          if (!isFirst.getAndSet(false)) {
+            out.write(',');
+          }
+          out.write(list, 1, list.length - 2);
+        });
   }
 
   private void count(String field, Object shown) throws IOException {

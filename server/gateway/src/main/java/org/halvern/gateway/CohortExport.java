@@ -2,18 +2,18 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingOutputStream;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.halvern.formats.CohortTable;
+import org.halvern.formats.Pipeline;
 import org.halvern.match.merge.Member;
 import org.halvern.model.Period;
 import org.halvern.node.http.Json;
@@ -79,29 +79,41 @@ record CohortExport(QueryBody query, CohortTable table) {
   private void write(OutputStream out, QueryResult answer, Asker exporter, Instant now)
       throws IOException {
     // Closed only on success: closing writes the index, which would make a part look whole.
-    ZipOutputStream zip = new ZipOutputStream(out);
-    zip.setLevel(Deflater.BEST_SPEED);
+    var zip = new PiecedZip(out);
     zip.putNextEntry(new ZipEntry(CohortTable.TABLE_ENTRY));
-    HashingOutputStream hashed = new HashingOutputStream(Hashing.sha256(), zip);
+    Hasher sha256 = Hashing.sha256().newHasher();
+    Pipeline.Sink<PiecedZip.Piece> sink =
+        piece -> {
+          sha256.putBytes(piece.plain);
+          zip.add(piece);
+        };
     boolean hasExits = answer.query().query().cohort().periods().isPresent();
-    CohortTable.Writer rows = new CohortTable.Writer(table, hasExits, hashed);
-    for (Member member : answer.findings().eachMember()) {
+    sink.accept(new PiecedZip.Piece(CohortTable.csv(List.of(table.header(hasExits)))));
+    MemberPieces.send(
+        answer.findings(),
+        members -> new PiecedZip.Piece(CohortTable.csv(rowsOf(members, hasExits))),
+        sink);
+    zip.putNextEntry(new ZipEntry(CohortTable.RECORD_ENTRY));
+    writeRecord(zip, answer, exporter, now, sha256.hash().toString());
+    zip.close();
+  }
+
+  private List<List<String>> rowsOf(Iterable<Member> members, boolean hasExits) {
+    List<List<String>> rows = new ArrayList<>();
+    for (Member member : members) {
       if (hasExits) {
         // OHDSI's tools refuse a person's rows that overlap, or count their time twice.
         for (Period period :
             table instanceof CohortTable.Omop
                 ? Period.joinedByDate(member.periods())
                 : member.periods()) {
-          rows.write(member.name(), period);
+          rows.add(table.row(member.name(), period));
         }
       } else {
-        rows.write(member.name(), member.index(), member.indexDate());
+        rows.add(table.row(member.name(), member.index(), member.indexDate()));
       }
     }
-    rows.flush();
-    zip.putNextEntry(new ZipEntry(CohortTable.RECORD_ENTRY));
-    writeRecord(zip, answer, exporter, now, hashed.hash().toString());
-    zip.close();
+    return rows;
   }
 
   private void writeRecord(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Members are never compared.
 public record Member(String name, long[] rows) {
   private static final int COLUMNS = 3;
+  private static final int NUMBERS_PER_ROW = 4;
 
   /** The earliest start. The plan must have an index. */
   public long index() {
@@ -67,7 +68,23 @@ public record Member(String name, long[] rows) {
         Times.startOfDay(Math.max(localStart, localEnd)));
   }
 
-  /** Reads what {@link RangeMerge} wrote. */
+  /** Cuts what {@link RangeMerge} wrote, without reading it yet. */
+  static List<Iterable<Member>> piecesOf(Slice listed, int bytes) {
+    List<Iterable<Member>> pieces = new ArrayList<>();
+    for (ByteSource in = listed.reader(); in.remaining() > 0; ) {
+      int from = in.position();
+      while (in.remaining() > 0 && in.position() - from < bytes) {
+        in.skip(in.readCount());
+        for (int left = NUMBERS_PER_ROW * in.readCount(); left > 0; left--) {
+          in.readUnsigned();
+        }
+      }
+      pieces.add(allIn(new Slice(listed.array(), from, in.position())));
+    }
+    return pieces;
+  }
+
+  /** Reads it. */
   static Iterable<Member> allIn(Slice bytes) {
     return () ->
         new AbstractIterator<>() {

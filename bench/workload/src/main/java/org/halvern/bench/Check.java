@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.atlas.AtlasDefinition;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Event;
+import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
 import org.halvern.reference.Reference;
 import org.halvern.synthetic.AnswerForm;
@@ -54,6 +55,7 @@ final class Check {
     ParsedQuery parsed =
         definition == null
             ? ParsedQuery.parse(outcome.query().text())
+                .onSnapshot(Snapshot.CURRENT_RULES, replay.answer().snapshotDate())
             : ParsedQuery.parse(new AtlasDefinition(definition).query(vocabulary))
                 .expand(vocabulary);
     expected = new Expected(parsed);

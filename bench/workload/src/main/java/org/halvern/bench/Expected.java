@@ -22,6 +22,7 @@ import org.halvern.model.Period;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Query;
 import org.halvern.reference.Reference;
+import org.halvern.reference.ReportSums;
 
 /** What brute force says that one patient adds to a query's answer. Safe for many threads. */
 final class Expected {
@@ -52,8 +53,7 @@ final class Expected {
       rows.add(stage);
     }
     labels = rows.stream().map(Stage::label).toList();
-    stages =
-        rows.stream().map(row -> new Reference(new Query(row.cohort(), query.scale()))).toList();
+    stages = rows.stream().map(row -> new Reference(query.with(row.cohort()))).toList();
   }
 
   /** Of the rows that attrition may have. */
@@ -84,7 +84,9 @@ final class Expected {
     };
   }
 
-  /** By the names that {@link TallyCheck} gives the figures of attrition and of the breakdown. */
+  /**
+   * By the names that {@link TallyCheck} gives the figures of attrition, reports and the breakdown.
+   */
   Map<String, Double> tallies(List<Event> timeline) {
     Map<String, Double> tallies = new HashMap<>();
     OptionalLong date = reference.indexDate(timeline);
@@ -97,6 +99,14 @@ final class Expected {
     if (date.isEmpty()) {
       return tallies;
     }
+    var reports = new ReportSums();
+    reference.report(timeline, reports);
+    reports.forEach(
+        (name, days, hadOutcome) -> {
+          tallies.put(TallyCheck.reported(name, "people"), 1.0);
+          tallies.put(TallyCheck.reported(name, "events"), hadOutcome ? 1.0 : 0);
+          tallies.put(TallyCheck.reported(name, "personYears"), days / DAYS_PER_YEAR);
+        });
     LocalDate index = day(date.getAsLong());
     tallies.put("sex " + sex(timeline), 1.0);
     tallies.put("age " + ageBand(timeline, index), 1.0);

@@ -20,7 +20,7 @@ final class NamedCodes implements Predicate<String> {
 
   NamedCodes(Query query) {
     Set<String> found = new HashSet<>();
-    List<Selector> parts = new ArrayList<>(Selectors.partsOf(query.cohort()));
+    List<Selector> parts = new ArrayList<>(Selectors.partsOf(query.allThatIsRead()));
     parts.add(Guard.Age.BIRTH);
     parts.add(new Selector.Prefix(Expected.SEX_PREFIX));
     for (Selector part : parts) {

@@ -17,7 +17,7 @@ import org.halvern.synthetic.Workload;
  * @param count the cohort's size; of an incomplete answer, the certain members
  * @param undetermined how many more an incomplete answer allows
  * @param snapshotId empty if refused
- * @param figures the answer's statistics, attrition, breakdown and explanation
+ * @param figures the answer's statistics, attrition, reports, breakdown and explanation
  * @param digest of its rows
  * @param remark why it was refused, or which sites were missing
  */
@@ -67,7 +67,7 @@ public record Outcome(
     Answer answer = reply.answer();
     Answer.Incomplete partial = answer instanceof Answer.Incomplete i ? i : null;
     ObjectNode figures = JsonNodeFactory.instance.objectNode();
-    for (String field : List.of("stats", "attrition", "breakdown", "explain")) {
+    for (String field : List.of("stats", "attrition", "reports", "breakdown", "explain")) {
       answer.body().optional(field).ifPresent(value -> figures.set(field, value));
     }
     return new Outcome(

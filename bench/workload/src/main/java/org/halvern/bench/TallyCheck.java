@@ -12,8 +12,8 @@ import java.util.TreeSet;
 import org.halvern.model.AsWritten;
 
 /**
- * Holds an answer's attrition and breakdown against the sums of what each patient adds. If all are
- * checked, only writes in flight leave room. A sample also leaves room for chance.
+ * Holds an answer's attrition, reports and breakdown against the sums of what each patient adds. If
+ * all are checked, only writes in flight leave room. A sample also leaves room for chance.
  */
 final class TallyCheck {
   private static final double DEVIATIONS = 6;
@@ -51,6 +51,15 @@ final class TallyCheck {
       claimed.put(
           stage(stage), attrition.path(isHidden ? row - 1 : row++).path("count").asDouble());
     }
+    for (JsonNode report : answer.path("reports")) {
+      String name = report.path("name").asText();
+      claimed.put(
+          reported(name, "people"),
+          report.path(report.has("count") ? "count" : "people").asDouble());
+      for (String figure : List.of("events", "personYears")) {
+        claimed.put(reported(name, figure), report.path(figure).asDouble());
+      }
+    }
     hasBreakdown = answer.has("breakdown");
     answer
         .path("breakdown")
@@ -68,6 +77,14 @@ final class TallyCheck {
 
   static String stage(int stage) {
     return "attrition row " + (stage + 1);
+  }
+
+  /** Only the name of a figure to which a patient adds at most one has a space. */
+  static String reported(String report, String figure) {
+    return "report:"
+        + report.replace(' ', '-')
+        + (figure.equals("personYears") ? ":" : " ")
+        + figure;
   }
 
   boolean isEmpty() {

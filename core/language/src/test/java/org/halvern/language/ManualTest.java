@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.halvern.match.site.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -34,5 +36,18 @@ class ManualTest {
         .results()
         .map(found -> found.group(1) != null ? found.group(1) : found.group(2))
         .filter(example -> !example.matches("[a-z]+"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time.md", "reports.md"})
+  void wholeQueries(String page) throws IOException {
+    assertThat(
+            EXAMPLE
+                .matcher(Files.readString(Path.of("../../docs", page)))
+                .results()
+                .map(found -> found.group(1))
+                .filter(Objects::nonNull))
+        .isNotEmpty()
+        .allSatisfy(this::examples);
   }
 }

@@ -38,7 +38,7 @@ public final class Forms {
   private static final String HEAD = "shape                    form       core-s round-1  later  merge  MB down     up members M exact rounds";
   private static final String ROW = "%-24s %-9s %7.2f %7.2f %6.2f %6.2f %8.1f %6.1f %7.1f %7.1f %6.1f";
 
-  private record Run(Shape shape, String form, double[] figures, String notes) {}
+  private record Run(Shape shape, String form, double[] figures, long hash, String notes) {}
 
   private final LocalSites sites;
   private final double scale;
@@ -71,7 +71,8 @@ public final class Forms {
     for (String form : asked) {
       List<Run> mix = runs.stream().filter(run -> run.form.equals(form) && run.shape.weight() > 0).toList();
       if (!mix.isEmpty()) {
-        System.out.println(row("* mix", form, means(mix)) + "  dearest %.0f".formatted(mix.stream().mapToDouble(run -> run.figures[0]).max().orElseThrow()));
+        System.out.println(row("* mix", form, means(mix)) + "  dearest %.0f, answers %016x".formatted(
+            mix.stream().mapToDouble(run -> run.figures[0]).max().orElseThrow(), mix.stream().mapToLong(Run::hash).reduce(0, (all, one) -> 31 * all + one)));
       }
     }
   }
@@ -145,7 +146,7 @@ public final class Forms {
       found.rounds().forEach(round -> notes.append("\n    %5.1f M patients, %5.1f s at sites, %4.0f MB down, %4.0f up".formatted(
           scale * round.patients() / 1e6, scale * round.micros() / 1e6, scale * round.requestBytes() / 1e6, scale * round.replyBytes() / 1e6)));
     }
-    return new Run(shape, form, figures, notes.toString());
+    return new Run(shape, form, figures, hash, notes.toString());
   }
 
   /** The strategy that the full size would get. */

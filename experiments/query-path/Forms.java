@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +62,7 @@ public final class Forms {
     for (int lap = Integer.getInteger("warm", 1); lap > 0; lap--) {
       forms.measure(shapes, asked, seed + 100 * lap, 8);
     }
-    List<Run> runs = forms.measure(shapes, asked, seed, 1);
+    List<Run> runs = forms.measure(shapes, asked, seed, Integer.getInteger("parts", 1));
     System.out.println(HEAD);
     if (!Boolean.getBoolean("keptBack")) {
       runs.forEach(run -> System.out.println(row(run.shape.name(), run.form, run.figures) + run.notes));
@@ -92,7 +93,7 @@ public final class Forms {
       Workload workload = new Workload(seed * 1000L + shape.name().hashCode(), Workload.SHAPES);
       for (int i = 0; i < queriesOf(shape); i++) {
         String text = workload.next(shape).text();
-        forms.forEach(form -> runs.add(() -> run(shape, text, form, parts)));
+        forms.forEach(form -> runs.add(() -> best(shape, text, form, parts)));
       }
     }
     try (var pool = Executors.newFixedThreadPool(Integer.getInteger("threads", Runtime.getRuntime().availableProcessors()))) {
@@ -101,7 +102,18 @@ public final class Forms {
     }
   }
 
+  /** The least of each figure in so many runs, which a busy machine disturbs less. */
+  private Run best(Shape shape, String text, String form, int parts) {
+    Run best = run(shape, text, form, parts);
+    for (int left = Integer.getInteger("best", 1) - 1; left > 0; left--) {
+      double[] again = run(shape, text, form, parts).figures;
+      Arrays.setAll(best.figures, i -> Math.min(best.figures[i], again[i]));
+    }
+    return best;
+  }
+
   private Run run(Shape shape, String text, String form, int parts) {
+    double scale = this.scale * parts;
     ParsedQuery query = ParsedQuery.parse(text);
     var stages = form.matches("attrition|page|export") ? query.stages().stream().map(Stage::cohort).toList() : List.of(query.query().cohort());
     Planner.Output output = switch (form) {

@@ -87,8 +87,8 @@ class SummariesTest {
     Findings atTheEdge = runPage(query, blurred);
     assertThat(Breakdowns.found(atTheEdge)).containsEntry("YEAR 2020", 1L);
     assertThat(atTheEdge.total(Findings.Round::instants))
-        .as("the first A, with and without its date, and the first B")
-        .isEqualTo(3);
+        .as("the first A and the first B")
+        .isEqualTo(2);
 
     add("a", "A", 0);
     Findings inside = runPage(query, blurred);

@@ -15,35 +15,103 @@ import org.halvern.model.Keys;
  * what cannot be in one.
  */
 final class ChainSearch {
-  /**
-   * @param step the condition that added the step that this is about; {@code previous}, the step
-   *     before
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Two are equal only with the very same instants.
-  private record Demand(
-      Op.Rule rule, long[] keys, int size, long min, long max, int tally, int step, int previous) {}
+  /** What the searches of one evaluator share. */
+  static final class Setting {
+    private final Scratch scratch;
 
-  private final Demand[] demands;
-  private final Scratch scratch;
+    /** Whether some search was wanted again after another had taken over its cursors. */
+    private boolean copiesCursors;
 
-  /** For each patient with a match, a cursor for each condition. */
-  private final long[] cursors;
+    /** Lanes whose number here is not above {@link #floor} go no further. It may be empty. */
+    int[] heights = {};
 
-  /** Where those matches end. */
+    int floor;
+
+    Setting(Scratch scratch) {
+      this.scratch = scratch;
+    }
+  }
+
+  /** A condition with its instants, and each lane's cursor among them. */
+  private static final class Demand {
+    final Op.Condition condition;
+    final Rows among;
+    final long[] keys;
+    final int size;
+    final long min;
+    final long max;
+    final long[] cursors;
+    final int number;
+
+    /** The step that this is about, which may be itself, and the step before that. */
+    final Demand step;
+
+    final Demand previous;
+
+    Demand(Op.Condition condition, Rows among, long[] cursors, Demand[] earlier, int number) {
+      this.condition = condition;
+      this.among = among;
+      this.cursors = cursors;
+      this.number = number;
+      keys = among.starts;
+      size = among.size;
+      min = condition.offsets().min();
+      max = condition.offsets().max();
+      boolean isStep = condition.rule() == Op.Rule.STEP;
+      step = isStep ? this : earlier[number - 1].step;
+      previous =
+          number == 0 ? this : isStep ? earlier[number - 1].step : earlier[number - 1].previous;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It must have those very instants.
+    boolean is(Op.Condition other, Rows instants) {
+      return keys == instants.starts
+          && condition.rule() == other.rule()
+          && condition.tally() == other.tally()
+          && condition.offsets().equals(other.offsets());
+    }
+
+    long time(int lane) {
+      return keys[(int) cursors[lane]];
+    }
+
+    /** Moves the lane's cursor to the first key that is not below the one sought. */
+    int advance(int lane, long sought) {
+      int cursor = Sweeps.advance(keys, size, (int) cursors[lane], sought);
+      cursors[lane] = cursor;
+      return cursor;
+    }
+
+    /** The last of as many keys from the cursor on as the condition counts. */
+    long nthFrom(int cursor) {
+      return keys[Math.min(cursor + condition.tally() - 1, size)];
+    }
+
+    long nthBefore(int cursor, long orElse) {
+      return cursor < condition.tally() ? orElse : keys[cursor - condition.tally()];
+    }
+  }
+
+  private final Setting setting;
+  private Demand[] demands;
+
+  /** Whether a continuation has moved its cursors. */
+  private boolean isSpent;
+
+  /** Where the matches end. */
   final Rows ends;
 
   /** The stages of attrition read the same instants through operators of their own. */
   private final List<ChainSearch> continuations = new ArrayList<>(1);
 
   /** Of no condition. */
-  ChainSearch(Scratch scratch) {
-    this(new Demand[0], scratch, new long[0], Rows.NONE);
+  ChainSearch(Setting setting) {
+    this(setting, new Demand[0], Rows.NONE);
   }
 
-  private ChainSearch(Demand[] demands, Scratch scratch, long[] cursors, Rows ends) {
+  private ChainSearch(Setting setting, Demand[] demands, Rows ends) {
+    this.setting = setting;
     this.demands = demands;
-    this.scratch = scratch;
-    this.cursors = cursors;
     this.ends = ends;
   }
 
@@ -52,149 +120,159 @@ final class ChainSearch {
   }
 
   Rows starts() {
-    long[] starts = scratch.longs(ends.size);
+    restoreCursors();
+    long[] starts = setting.scratch.longs(ends.size);
     for (int match = 0; match < ends.size; match++) {
-      starts[match] = demands[0].keys[(int) cursors[match * demands.length]];
+      starts[match] = demands[0].time(Keys.lane(ends.starts[match]));
     }
     return new Rows(starts, ends.size);
   }
 
   /** With one more condition, under which no match is earlier. So it goes on from these. */
   ChainSearch and(Op.Condition condition, Rows among) {
-    int last = demands.length;
-    boolean isStep = condition.rule() == Op.Rule.STEP;
-    Demand demand =
-        new Demand(
-            condition.rule(),
-            among.starts,
-            among.size,
-            condition.offsets().min(),
-            condition.offsets().max(),
-            condition.tally(),
-            isStep ? last : demands[last - 1].step,
-            last == 0 ? -1 : isStep ? demands[last - 1].step : demands[last - 1].previous);
     for (ChainSearch known : continuations) {
-      if (known.demands[last].equals(demand)) {
+      if (known.demands[demands.length].is(condition, among)) {
         return known;
       }
     }
-    Demand[] all = Arrays.copyOf(demands, last + 1);
-    all[last] = demand;
-    continuations.add(last == 0 ? begin(all) : goOn(all));
+    restoreCursors();
+    continuations.add(goOn(condition, among, setting.heights));
     return continuations.getLast();
   }
 
-  private ChainSearch begin(Demand[] all) {
-    long[] keys = all[0].keys;
-    int size = all[0].size;
-    int most = size == 0 ? 0 : Keys.lane(keys[size - 1]) + 1;
-    long[] firstRows = scratch.longs(most);
-    int count = 0;
-    for (int row = 0, lastLane = -1; row < size; row++) {
-      int lane = Keys.lane(keys[row]);
-      firstRows[count] = row;
-      count += (lastLane - lane) >>> 31;
-      lastLane = lane;
+  private void restoreCursors() {
+    if (isSpent) {
+      ChainSearch again = new ChainSearch(setting);
+      for (Demand demand : demands) {
+        again = again.goOn(demand.condition, demand.among, new int[0]);
+      }
+      demands = again.demands;
+      isSpent = false;
+      setting.copiesCursors = true;
     }
-    long[] firsts = scratch.longs(count);
-    for (int match = 0; match < count; match++) {
-      firsts[match] = keys[(int) firstRows[match]];
-    }
-    return new ChainSearch(all, scratch, firstRows, new Rows(firsts, count));
   }
 
-  private ChainSearch goOn(Demand[] all) {
-    int last = demands.length;
-    Demand added = all[last];
-    long[] moved = scratch.longs(ends.size * all.length);
-    long[] newEnds = scratch.longs(ends.size);
-    long[] lastStep = all[added.step].keys;
-    int count = 0;
-    for (int match = 0, row = 0; match < ends.size; match++) {
-      long origin = Keys.origin(ends.starts[match]);
-      int base = count * all.length;
-      System.arraycopy(cursors, match * last, moved, base, last);
-      moved[base + last] = row;
-      boolean matches = settle(all, moved, base, origin - Keys.NEVER, origin + Keys.NEVER);
-      row = (int) moved[base + last];
-      newEnds[count] = lastStep[(int) moved[base + added.step]];
-      count += matches ? 1 : 0;
+  private static int lanesUpTo(Rows rows) {
+    return rows.size == 0 ? 0 : Keys.lane(rows.starts[rows.size - 1]) + 1;
+  }
+
+  private ChainSearch begin(Op.Condition condition, Rows among) {
+    long[] keys = among.starts;
+    int lanes = lanesUpTo(among);
+    long[] firstRows = setting.scratch.longs(lanes);
+    Arrays.fill(firstRows, 0, lanes, among.size);
+    for (int row = among.size - 1; row >= 0; row--) {
+      firstRows[Keys.lane(keys[row])] = row;
     }
-    return new ChainSearch(all, scratch, moved, new Rows(newEnds, count));
+    long[] firsts = setting.scratch.longs(lanes);
+    int count = 0;
+    for (int lane = 0; lane < lanes; lane++) {
+      firsts[count] = keys[(int) firstRows[lane]];
+      count += ((int) firstRows[lane] - among.size) >>> 31;
+    }
+    Demand[] first = {new Demand(condition, among, firstRows, demands, 0)};
+    return new ChainSearch(setting, first, new Rows(firsts, count));
+  }
+
+  private ChainSearch goOn(Op.Condition condition, Rows among, int[] heights) {
+    int last = demands.length;
+    if (last == 0) {
+      return begin(condition, among);
+    }
+    int lanes = lanesUpTo(ends);
+    Demand[] all = Arrays.copyOf(demands, last + 1);
+    isSpent = !setting.copiesCursors;
+    for (int at = 0; !isSpent && at < last; at++) {
+      long[] cursors = setting.scratch.longs(lanes);
+      System.arraycopy(all[at].cursors, 0, cursors, 0, lanes);
+      all[at] = new Demand(all[at].condition, all[at].among, cursors, all, at);
+    }
+    Demand added = new Demand(condition, among, setting.scratch.longs(lanes), all, last);
+    all[last] = added;
+    long[] newEnds = setting.scratch.longs(ends.size);
+    int count = 0;
+    long row = 0;
+    for (int match = 0; match < ends.size; match++) {
+      int lane = Keys.lane(ends.starts[match]);
+      if (lane >= heights.length || heights[lane] > setting.floor) {
+        added.cursors[lane] = row;
+        boolean matches = settle(all, lane);
+        row = added.cursors[lane];
+        newEnds[count] = added.step.time(lane);
+        count += matches ? 1 : 0;
+      }
+    }
+    return new ChainSearch(setting, all, new Rows(newEnds, count));
   }
 
   /**
-   * Moves one patient's cursors, which meet all but the last demand, until they meet that too. None
-   * passes the first key of the next patient.
+   * Moves one lane's cursors, which meet all but the last demand, until they meet that too. None
+   * passes the first key of the next lane.
    */
-  private static boolean settle(Demand[] demands, long[] cursors, int base, long dawn, long dusk) {
-    for (int at = demands.length - 1; at < demands.length; ) {
-      Demand demand = demands[at];
-      long[] keys = demand.keys;
-      int cursor = (int) cursors[base + at];
-      int step = demand.step;
-      long time =
-          timeOf(demands, cursors, base, demand.rule == Op.Rule.STEP ? demand.previous : step);
-      // How late the step must be at least, for this demand to hold.
+  private static boolean settle(Demand[] demands, int lane) {
+    long dawn = Keys.of(lane, -Keys.NEVER);
+    long dusk = Keys.of(lane, Keys.NEVER);
+    int at = demands.length - 1;
+    // Of the latest step before that demand.
+    long time = demands[at - 1].step.time(lane);
+    while (at < demands.length) {
+      Demand demand = demands[at++];
+      Op.Rule rule = demand.condition.rule();
+      Demand late;
       long least;
-      switch (demand.rule) {
-        case STEP -> {
-          cursor = Sweeps.advance(keys, demand.size, cursor, Math.min(time + demand.min, dusk));
-          step = demand.previous;
-          least = keys[cursor] > dusk ? dusk : keys[cursor] - demand.max;
+      if (rule == Op.Rule.STEP) {
+        long next = demand.keys[demand.advance(lane, Math.min(time + demand.min, dusk))];
+        if (next > dusk) {
+          return false;
         }
-        case NEAR -> {
-          cursor =
-              Sweeps.advance(keys, demand.size, cursor, Math.clamp(time + demand.min, dawn, dusk));
-          long nth = keys[Math.min(cursor + demand.tally - 1, demand.size)];
-          least = nth > dusk ? dusk : nth - demand.max;
+        late = demand.previous;
+        least = next - demand.max;
+        if (least <= time) {
+          time = next;
+          continue;
         }
-        case NOT_NEAR -> {
-          cursor =
-              Sweeps.advance(
-                  keys, demand.size, cursor, Math.clamp(time + demand.max + 1, dawn, dusk));
-          long nth = cursor < demand.tally ? dawn : keys[cursor - demand.tally];
-          least = nth <= dawn ? dawn : nth - demand.min + 1;
+      } else {
+        late =
+            rule == Op.Rule.NOT_BETWEEN
+                ? demand.previous
+                : rule == Op.Rule.WITHIN ? demands[0] : demand.step;
+        least = leastFor(demand, lane, time, dawn, dusk);
+        if (least <= late.time(lane)) {
+          continue;
         }
-        case BETWEEN -> {
-          cursor =
-              Sweeps.advance(
-                  keys, demand.size, cursor, timeOf(demands, cursors, base, demand.previous) + 1);
-          least = Math.min(keys[Math.min(cursor + demand.tally - 1, demand.size)], dusk) + 1;
-        }
-        case NOT_BETWEEN -> {
-          cursor = Sweeps.advance(keys, demand.size, cursor, time);
-          step = demand.previous;
-          time = timeOf(demands, cursors, base, step);
-          least = cursor < demand.tally ? dawn : keys[cursor - demand.tally];
-        }
-        case WITHIN -> {
-          least = time - demand.max;
-          step = 0;
-          time = timeOf(demands, cursors, base, step);
-        }
-        default -> throw new IllegalArgumentException("no such rule");
       }
-      cursors[base + at] = cursor;
-      if (least <= time) {
-        at++;
-        continue;
+      // A step that moves draws those before it along.
+      for (; ; late = late.previous) {
+        time = late.keys[late.advance(lane, Math.min(least, dusk))];
+        if (time > dusk) {
+          return false;
+        }
+        least = time - late.max;
+        if (late.number == 0 || least <= late.previous.time(lane)) {
+          break;
+        }
       }
-      if (least >= dusk) {
-        return false;
-      }
-      Demand late = demands[step];
-      int later = Sweeps.advance(late.keys, late.size, (int) cursors[base + step] + 1, least);
-      if (late.keys[later] > dusk) {
-        return false;
-      }
-      cursors[base + step] = later;
-      at = Math.max(1, step);
+      at = late.number + 1;
     }
     return true;
   }
 
-  private static long timeOf(Demand[] demands, long[] cursors, int base, int step) {
-    return demands[step].keys[(int) cursors[base + step]];
+  /** How late a guard needs a step to be at least, if its own step is at the time. */
+  private static long leastFor(Demand guard, int lane, long time, long dawn, long dusk) {
+    return switch (guard.condition.rule()) {
+      case NEAR -> {
+        long nth = guard.nthFrom(guard.advance(lane, Math.clamp(time + guard.min, dawn, dusk)));
+        yield nth > dusk ? dusk : nth - guard.max;
+      }
+      case NOT_NEAR -> {
+        int past = guard.advance(lane, Math.clamp(time + guard.max + 1, dawn, dusk));
+        long nth = guard.nthBefore(past, dawn);
+        yield nth <= dawn ? dawn : nth - guard.min + 1;
+      }
+      case BETWEEN -> guard.nthFrom(guard.advance(lane, guard.previous.time(lane) + 1)) + 1;
+      case NOT_BETWEEN -> guard.nthBefore(guard.advance(lane, time), dawn);
+      case WITHIN -> time - guard.max;
+      case STEP -> throw new IllegalArgumentException("it is no guard");
+    };
   }
 }

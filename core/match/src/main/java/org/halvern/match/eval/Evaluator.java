@@ -12,6 +12,7 @@ import org.halvern.match.plan.Unit;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
 import org.halvern.model.Times;
+import org.halvern.model.query.Range;
 import org.jspecify.annotations.Nullable;
 
 /** Works out operators for one batch of patients after another. For one thread. */
@@ -37,6 +38,7 @@ public final class Evaluator {
   /** By their last condition. */
   private final IntObjectHashMap<ChainSearch> searches = new IntObjectHashMap<>();
 
+  private final ChainSearch.Setting searching;
   private long longsUnderSearch;
   private Inputs inputs = (_, _) -> Rows.NONE;
 
@@ -50,6 +52,7 @@ public final class Evaluator {
     this.program = program;
     this.scratch = scratch;
     known = new Results(program);
+    searching = new ChainSearch.Setting(scratch);
   }
 
   /** Turns to another batch. */
@@ -58,9 +61,16 @@ public final class Evaluator {
     known.clear();
     longsUnderTest = 0;
     searches.clear();
-    searches.put(Unit.NONE, new ChainSearch(scratch));
+    searches.put(Unit.NONE, new ChainSearch(searching));
+    searchOnly(new int[0], 0);
     longsUnderSearch = 0;
     needed = null;
+  }
+
+  /** Says that chains that are yet to be searched matter only in lanes that are above a floor. */
+  public void searchOnly(int[] heights, int floor) {
+    searching.heights = heights;
+    searching.floor = floor;
   }
 
   public Rows rows(int op) {
@@ -183,8 +193,25 @@ public final class Evaluator {
     }
     longsUnderTest += rows.heldLongs();
     Scratch.checkFits(longsUnderTest / MOST_UNDER_TEST);
-    long[] passes = new Frame(rows).test(keep.test());
+    Rows kept =
+        switch (rows.isPlain() ? Sieve.of(program, keep.test()) : new Sieve.Nothing()) {
+          case Sieve.Near(int others, Range offsets) when Sweeps.areFew(operand(others), rows) ->
+              passing(
+                  Sweeps.nearFew(rows, operand(others), operand(others).starts, offsets, scratch),
+                  keep.test());
+          case Sieve.Until(int others, long seconds) when operand(others).datings == null ->
+              Sweeps.untilFirst(rows, operand(others), seconds, scratch);
+          default -> passing(rows, keep.test());
+        };
     longsUnderTest -= rows.heldLongs();
+    return kept;
+  }
+
+  private Rows passing(Rows rows, int test) {
+    if (rows.size == 0) {
+      return Rows.NONE;
+    }
+    long[] passes = new Frame(rows).test(test);
     Rows kept = Sweeps.kept(rows, passes, scratch);
     scratch.release(passes);
     return kept;

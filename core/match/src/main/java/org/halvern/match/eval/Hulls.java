@@ -6,11 +6,9 @@ import org.halvern.model.query.Range;
 /**
  * For each lane, the first and the last key that lies at some offsets from one of its spans. A lane
  * with no span ends before it starts.
- *
- * @param hasGaps whether some key between those may be near no span
  */
 @SuppressWarnings("ArrayRecordComponent") // Hulls are never compared.
-public record Hulls(long[] edges, boolean hasGaps) {
+public record Hulls(long[] edges) {
   /** The spans' starts and ends both rise. */
   public static Hulls of(Rows spans, Range offsets, int lanes, Scratch scratch) {
     long[] edges = scratch.longs(2 * lanes - 1);
@@ -19,25 +17,14 @@ public record Hulls(long[] edges, boolean hasGaps) {
       edges[2 * lane + 1] = Keys.SENTINEL - 1;
     }
     long[] ends = spans.endsOrStarts();
-    long gaps = 0;
+
     for (int span = 0; span < spans.size; span++) {
       int at = 2 * Keys.lane(spans.starts[span]);
       long first = spans.starts[span] + offsets.min();
-      gaps |= edges[at + 1] + 1 - first;
+
       edges[at] = Math.min(edges[at], first);
       edges[at + 1] = ends[span] + offsets.max();
     }
-    return new Hulls(edges, gaps < 0);
-  }
-
-  /** The rows that start inside. */
-  Rows kept(Rows rows, Scratch scratch) {
-    long[] keys = rows.starts;
-    long[] passes = scratch.longs(rows.size);
-    for (int i = 0; i < rows.size; i++) {
-      int at = 2 * Keys.lane(keys[i]);
-      passes[i] = ~((keys[i] - edges[at]) | (edges[at + 1] - keys[i])) >>> 63;
-    }
-    return Sweeps.kept(rows, passes, scratch);
+    return new Hulls(edges);
   }
 }

@@ -10,8 +10,8 @@ public final class Sweeps {
   /** Past this many keys for each one sought, searching beats stepping. */
   private static final int KEYS_WORTH_A_SEARCH = 24;
 
-  /** With so many rows for each span, most lie outside all of their patient's. */
-  private static final int ROWS_WORTH_A_HULL = 6;
+  /** With so many rows for each span, it pays to search for the spans' edges. */
+  private static final int ROWS_WORTH_SKIPPING = 8;
 
   private Sweeps() {}
 
@@ -154,13 +154,61 @@ public final class Sweeps {
     if (rows.size == 0 || spans.size == 0) {
       return Rows.NONE;
     }
-    if (rows.size / ROWS_WORTH_A_HULL < spans.size) {
-      return sweptNear(rows, spans, offsets, scratch);
+    return rows.isPlain() && areFew(spans, rows)
+        ? nearFew(rows, spans, spans.endsOrStarts(), offsets, scratch)
+        : sweptNear(rows, spans, offsets, scratch);
+  }
+
+  static boolean areFew(Rows spans, Rows rows) {
+    return spans.size <= rows.size / ROWS_WORTH_SKIPPING;
+  }
+
+  /** As {@link #near} of plain rows, in time by the spans and not by the rows. */
+  static Rows nearFew(Rows rows, Rows spans, long[] ends, Range offsets, Scratch scratch) {
+    long[] keys = rows.starts;
+    long[] edges = scratch.longs(2 * spans.size);
+    int count = 0;
+    for (int span = 0, row = 0; span < spans.size; span++) {
+      int from = advance(keys, rows.size, row, spans.starts[span] + offsets.min());
+      row = advance(keys, rows.size, from, ends[span] + offsets.max() + 1);
+      edges[2 * span] = from;
+      edges[2 * span + 1] = row - from;
+      count += row - from;
     }
-    int lanes = 1 + Keys.lane(Math.max(rows.starts[rows.size - 1], spans.starts[spans.size - 1]));
-    Hulls hulls = Hulls.of(spans, offsets, lanes, scratch);
-    Rows inside = hulls.kept(rows, scratch);
-    return hulls.hasGaps() ? sweptNear(inside, spans, offsets, scratch) : inside;
+    if (count == rows.size || count == 0) {
+      return count == 0 ? Rows.NONE : rows;
+    }
+    long[] kept = scratch.longs(count);
+    for (int span = 0, size = 0; span < spans.size; span++) {
+      System.arraycopy(keys, (int) edges[2 * span], kept, size, (int) edges[2 * span + 1]);
+      size += (int) edges[2 * span + 1];
+    }
+    return new Rows(kept, count);
+  }
+
+  /**
+   * The plain rows at most so long after their lane's first of some others, or all if it has none.
+   */
+  static Rows untilFirst(Rows rows, Rows others, long seconds, Scratch scratch) {
+    if (others.size == 0) {
+      return rows;
+    }
+    long[] keys = rows.starts;
+    int lanes = 1 + Keys.lane(Math.max(keys[rows.size - 1], others.starts[others.size - 1]));
+    long[] kept = scratch.longs(rows.size);
+    long[] past = scratch.longs(lanes);
+    Arrays.fill(past, 0, lanes, Keys.SENTINEL);
+    for (int row = others.size - 1; row >= 0; row--) {
+      past[Keys.lane(others.starts[row])] = others.starts[row] + seconds + 1;
+    }
+    int count = 0;
+    for (int row = 0; row < rows.size; row++) {
+      long key = keys[row];
+      kept[count] = key;
+      count += (int) ((key - past[Keys.lane(key)]) >>> 63);
+    }
+    scratch.release(past);
+    return count == rows.size ? rows : trimmed(kept, count);
   }
 
   private static Rows sweptNear(Rows rows, Rows spans, Range offsets, Scratch scratch) {

@@ -17,10 +17,13 @@ import org.halvern.model.Keys;
  */
 @SuppressWarnings("ArrayRecordComponent") // Outcomes are never compared.
 record Outcomes(int[] depths, long[] starts, long[] ends, long[] horizons) {
-  static Outcomes of(Sought sought, Evaluator evaluator, int lanes) {
+  /**
+   * @param most for each lane, no fewer than the goals that it meets; or empty
+   */
+  static Outcomes of(Sought sought, Evaluator evaluator, int lanes, int[] most) {
     boolean needsEnds = sought.starts() != Unit.NONE || sought.horizon() != Unit.NONE;
     return new Outcomes(
-        depths(sought.goals(), evaluator, lanes),
+        depths(sought.goals(), evaluator, lanes, most),
         firsts(sought.starts(), evaluator, lanes),
         firsts(needsEnds ? sought.goals().getLast() : Unit.NONE, evaluator, lanes),
         firsts(sought.horizon(), evaluator, lanes));
@@ -28,8 +31,13 @@ record Outcomes(int[] depths, long[] starts, long[] ends, long[] horizons) {
 
   /** For each lane, how many of the nested sets it has a row in. */
   static int[] depths(List<Integer> nested, Evaluator evaluator, int lanes) {
+    return depths(nested, evaluator, lanes, new int[0]);
+  }
+
+  private static int[] depths(List<Integer> nested, Evaluator evaluator, int lanes, int[] most) {
     int[] depths = new int[lanes];
     for (int depth = 0; depth < nested.size(); depth++) {
+      evaluator.searchOnly(most, depth);
       Rows rows = evaluator.matches(nested.get(depth));
       if (rows.size == 0) {
         break;

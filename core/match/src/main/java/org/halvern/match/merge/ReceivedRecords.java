@@ -120,6 +120,23 @@ final class ReceivedRecords {
     return place;
   }
 
+  /** Renumbers some of one place's records. */
+  void putLongestFirst(int from, int to) {
+    long longest = 0;
+    for (int record = from; record != to; record++) {
+      longest =
+          Math.max(
+              longest,
+              ((long) (records[3 * record + 2] - records[3 * record + 1]) << Integer.SIZE)
+                  | record);
+    }
+    for (int field = 0; from != to && field < 3; field++) {
+      int other = records[3 * from + field];
+      records[3 * from + field] = records[3 * (int) longest + field];
+      records[3 * (int) longest + field] = other;
+    }
+  }
+
   ByteSource open(int record, ByteSource reader) {
     return reader.open(replies[source(record)], records[3 * record + 1], records[3 * record + 2]);
   }

@@ -19,6 +19,9 @@ import org.halvern.model.query.Range;
  * every negated one a cell wider; a <em>possible</em> match the other way round.
  */
 public final class Blur {
+  /** Stands for any number of steps. */
+  public static final int UNKNOWN = Integer.MAX_VALUE;
+
   /** With windows of fewer cells than this, too many verdicts would hang on an edge. */
   private static final int CELLS_PER_WINDOW_SHIFT = 5;
 
@@ -52,6 +55,8 @@ public final class Blur {
   private final Program program;
   private final List<Integer> sure;
   private final List<Integer> possible;
+  private int mostSteps = 1;
+  private int mostCounts;
 
   public Blur(Program exact, List<Integer> roots, int cellShift) {
     ops = new ArrayList<>(exact.ops());
@@ -59,6 +64,34 @@ public final class Blur {
     sure = roots.stream().map(root -> bound(root, false)).toList();
     possible = roots.stream().map(root -> bound(root, true)).toList();
     program = new Program(exact.selectors(), exact.leaves(), exact.uses(), List.copyOf(ops));
+    roots.forEach(this::measure);
+  }
+
+  private void measure(int root) {
+    if (!(ops.get(root) instanceof Op.Earliest search)) {
+      mostSteps = ops.get(root) instanceof Op.Select ? mostSteps : UNKNOWN;
+      return;
+    }
+    int steps = 0;
+    int counts = 0;
+    for (int op = search.conditions(); op != Unit.NONE; ) {
+      var condition = (Op.Condition) ops.get(op);
+      steps += condition.rule() == Op.Rule.STEP ? 1 : 0;
+      counts += condition.rule() == Op.Rule.NEAR || condition.rule() == Op.Rule.BETWEEN ? 1 : 0;
+      op = condition.before();
+    }
+    mostSteps = Math.max(mostSteps, steps);
+    mostCounts = Math.max(mostCounts, counts);
+  }
+
+  /** That a match of one root has, or {@link #UNKNOWN}, and then any instant may be one. */
+  public int mostSteps() {
+    return mostSteps;
+  }
+
+  /** The guards of such a match that require instants besides its steps. */
+  public int mostCounts() {
+    return mostSteps == UNKNOWN ? 0 : mostCounts;
   }
 
   /**

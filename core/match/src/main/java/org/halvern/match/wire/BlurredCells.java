@@ -1,43 +1,64 @@
 package org.halvern.match.wire;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
+import org.halvern.match.eval.Sweeps;
 import org.halvern.match.plan.Blur;
-import org.halvern.model.Keys;
 
 /**
  * Gives blurred instants times. A cell that one site has to itself gives its first seconds to that
- * site's instants, in their order. Where two sites share a cell its order is unknown: any instant
- * may be at any place, and usually none is sure. Those come after its {@link Blur#sureSeconds}, by
- * which they are known.
+ * site's instants, in their order. Where sites share a cell, the order between them is unknown. Its
+ * {@link Blur#sureSeconds} then hold what is true of one site's instants in any order, and the
+ * seconds after those hold every order that a match could need.
  */
 final class BlurredCells {
   /** Added to the channel of each of a record's {@link Entries} but the first in its cell. */
   static final int NOT_FIRST = 1 << (Entries.CHANNEL_BITS - 1);
 
-  private final int shift;
+  private static final int CHANNELS = SummaryReader.MOST_BLURRED_CHANNELS;
+
+  /**
+   * The bits above an entry's channel that tell a patient's records apart. The last ones share all.
+   */
+  static final int MARKS = NOT_FIRST - CHANNELS;
+
+  private final Form form;
+  private final Blur blur;
+  private final long seconds;
+  private final long sureSeconds;
   private final Scratch scratch;
-  private final LongArrayList placed = new LongArrayList();
-  private final BitSet channels = new BitSet();
+  private LongArrayList placed = new LongArrayList(0);
 
-  /** By lane: 1 if none of its instants is to count as sure. */
-  private final byte[] unsure = new byte[Entries.MOST_LANES];
+  // Of the shared cell at hand.
+  private final IntArrayList channels = new IntArrayList();
+  private final int[] ofChannel = new int[CHANNELS];
+  private final int[] ofRecord = new int[MARKS / CHANNELS + 1];
 
-  BlurredCells(int shift, Scratch scratch) {
-    this.shift = shift;
+  /** The lanes none of whose instants is to count as sure. */
+  private final BitSet unsure = new BitSet();
+
+  BlurredCells(Form form, Scratch scratch) {
+    this.form = form;
     this.scratch = scratch;
+    blur = form.blur();
+    seconds = 1L << form.cellShift;
+    sureSeconds = Blur.sureSeconds(form.cellShift);
+  }
+
+  /** Of a patient's record, by its number. */
+  static int markOf(int record) {
+    return Math.min(record * CHANNELS, MARKS);
   }
 
   /** Every instant that may be there, given a batch's merged entries. */
   Rows possible(Rows merged) {
-    Arrays.fill(unsure, (byte) 0);
-    placed.elementsCount = 0;
-    if (placed.buffer.length > Scratch.BATCH_LONGS / 2) {
-      placed.release();
-    }
+    unsure.clear();
+    placed = scratch.newList();
     long[] entries = merged.starts;
     int done = 0;
     for (int at = nextShared(entries, 0, merged.size); at < merged.size; ) {
@@ -64,40 +85,100 @@ final class BlurredCells {
   }
 
   private int placeShared(long[] entries, int from) {
-    int lane = Entries.lane(entries[from]);
-    long start = Entries.time(entries[from]);
-    long seconds = 1L << shift;
-    long limit = Entries.of(lane, start + seconds, 0);
-    channels.clear();
+    long start = entries[from] & -Entries.SECOND;
+    for (int at = 0; at < channels.size(); at++) {
+      ofChannel[channels.get(at)] = 0;
+    }
+    channels.elementsCount = 0;
+    Arrays.fill(ofRecord, 0);
     int to = from;
-    for (; entries[to] < limit; to++) {
-      channels.set((int) entries[to] & (NOT_FIRST - 1));
-    }
-    long instants = Math.min(to - from, seconds);
-    long first = Blur.sureSeconds(shift);
-    if (first + instants > seconds) {
-      first = 0;
-      unsure[lane] = 1;
-    } else if (channels.cardinality() == 1) {
-      // Whichever comes first is of that channel. A birth that each site records is such a cell.
-      placed.add(Entries.of(lane, start, channels.nextSetBit(0)));
-    }
-    scratch.charge(instants * channels.cardinality());
-    Scratch.checkFits(placed.size() + instants * channels.cardinality());
-    for (int channel = channels.nextSetBit(0);
-        channel >= 0;
-        channel = channels.nextSetBit(channel + 1)) {
-      for (long order = first; order < first + instants; order++) {
-        placed.add(Entries.of(lane, start + order, channel));
+    int instants = 0;
+    int steps = 0;
+    for (long limit = start + seconds * Entries.SECOND, last = -1;
+        entries[to] < limit;
+        last = entries[to++]) {
+      int channel = (int) entries[to] & (CHANNELS - 1);
+      int mark = (int) entries[to] & MARKS;
+      if (ofChannel[channel]++ == 0) {
+        channels.add(channel);
       }
+      ofRecord[mark / CHANNELS]++;
+      instants += mark == MARKS || ((entries[to] ^ last) & -CHANNELS) != 0 ? 1 : 0;
+      steps += isStep(channel) ? 1 : 0;
+    }
+    steps = Math.min(Math.min(steps, instants), blur.mostSteps());
+    int counts = steps == 0 ? 0 : blur.mostCounts();
+    if ((counts + 1L) * (steps + instants) > seconds - sureSeconds) {
+      unsure.set(Entries.lane(start));
+      for (int at = 0; at < channels.size(); at++) {
+        place(channels.get(at), start, Math.min(instants, seconds));
+      }
+      return to;
+    }
+    placeSure(entries, from, to, steps == 0);
+    // What a guard counts may lie on either side of any step.
+    long next = placeSteps(start + sureSeconds * Entries.SECOND, steps);
+    for (int guard = 0; guard < Math.max(1, counts); guard++) {
+      next = placeSteps(placeCounted(next, instants), counts == 0 ? 0 : steps);
     }
     return to;
   }
 
-  /** Says that sure instants matter only in the lanes where this is not 0. */
-  void keepSureOf(int[] lanes) {
-    for (int lane = 0; lane < lanes.length; lane++) {
-      unsure[lane] |= (byte) (lanes[lane] == 0 ? 1 : 0);
+  private boolean isStep(int channel) {
+    return form.steps.get(channel) || blur.mostSteps() == Blur.UNKNOWN;
+  }
+
+  /**
+   * Beside another site's negated instant, no step is sure, and neither is that instant's place.
+   */
+  private void placeSure(long[] entries, int from, int to, boolean hasNoStep) {
+    boolean hasNegated = false;
+    for (int at = 0; at < channels.size(); at++) {
+      hasNegated |= form.negated.get(channels.get(at));
+    }
+    if (hasNegated && channels.size() == 1) {
+      // Whichever comes first is of that channel. A birth that each site records is such a cell.
+      placed.add(entries[from] & ~MARKS);
+      ofChannel[channels.get(0)] -= hasNoStep ? 1 : 0;
+      return;
+    }
+    int longest = 0;
+    for (int record = 1; record < MARKS / CHANNELS; record++) {
+      longest = ofRecord[record] > ofRecord[longest] ? record : longest;
+    }
+    long limit = (entries[from] & -Entries.SECOND) + sureSeconds * Entries.SECOND;
+    for (int at = from; at < to && entries[at] < limit; at++) {
+      int channel = (int) entries[at] & (CHANNELS - 1);
+      if ((entries[at] & MARKS) == markOf(longest)
+          && !(hasNegated && (isStep(channel) || form.negated.get(channel)))) {
+        placed.add(entries[at] & ~(MARKS | NOT_FIRST));
+        ofChannel[channel] -= hasNoStep ? 1 : 0;
+      }
+    }
+  }
+
+  /** The next two return the entry of the first second that they leave free. */
+  private long placeSteps(long first, int copies) {
+    for (int at = 0; at < channels.size(); at++) {
+      place(channels.get(at), first, isStep(channels.get(at)) ? copies : 0);
+    }
+    return first + copies * Entries.SECOND;
+  }
+
+  private long placeCounted(long first, int most) {
+    for (int at = 0; at < channels.size(); at++) {
+      int channel = channels.get(at);
+      boolean isCounted = form.counted.get(channel) && blur.mostSteps() != Blur.UNKNOWN;
+      place(channel, first, isCounted ? ofChannel[channel] : 0);
+    }
+    return first + most * Entries.SECOND;
+  }
+
+  private void place(int channel, long first, long copies) {
+    scratch.charge(copies);
+    Scratch.checkFits(placed.size() + copies);
+    for (long copy = 0; copy < copies; copy++) {
+      placed.add(first + copy * Entries.SECOND + channel);
     }
   }
 
@@ -105,12 +186,19 @@ final class BlurredCells {
   Rows sure(Rows possible) {
     long[] keys = possible.starts;
     long[] sure = scratch.longs(possible.size);
-    long later = (1L << shift) - Blur.sureSeconds(shift);
+    long later = seconds - sureSeconds;
     int count = 0;
     for (int row = 0; row < possible.size; row++) {
-      sure[count] = keys[row];
-      count += (int) (((keys[row] & later) - 1) >>> 63) & ~unsure[Keys.lane(keys[row])];
+      long key = keys[row];
+      sure[count] = key;
+      count += (int) (((key & later) - 1) >>> 63);
     }
-    return new Rows(sure, count);
+    Rows rows = new Rows(sure, count);
+    return unsure.isEmpty()
+        ? rows
+        : Sweeps.ofLanes(
+            rows,
+            IntStream.range(0, Entries.MOST_LANES).filter(lane -> !unsure.get(lane)).toArray(),
+            scratch);
   }
 }

@@ -41,6 +41,11 @@ public final class Layers {
     return layers.get(layer);
   }
 
+  /** The number of the list that was given last. */
+  int layer() {
+    return layer;
+  }
+
   /** Counts the numbers that a record has added, or other rows as so many. */
   public void charge(long added) {
     numbers += added;

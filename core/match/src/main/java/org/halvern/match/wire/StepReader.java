@@ -8,7 +8,9 @@ import static org.halvern.match.wire.StepCode.WIDTH_BITS;
 import static org.halvern.match.wire.StepCode.WIDTH_MASK;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.match.eval.Scratch;
 
@@ -31,14 +33,19 @@ public final class StepReader {
           .limit((long) StepCode.contexts(StepCode.MOST_TAGS) * CONTEXT_ENTRIES)
           .toArray();
 
-  private static final int BITS_AT_ONCE = 1024;
+  /** A list has at least this much room when a loop starts on it. */
+  private static final int LEAST_ROOM = 16;
 
-  private final int tags;
-  private final int symbolBits;
+  private static final StepReader EMPTY = new StepReader(Slice.EMPTY, 1);
+
+  final int tags;
+  final int symbolBits;
   private final boolean isOfOneRecord;
 
-  /** By context and the next bits. */
-  private final int[] entries;
+  /** By {@link #placeOf}. */
+  final int[] entries;
+
+  private final Supplier<long[]> runs = Suppliers.memoize(() -> CellReader.runsOf(this));
 
   StepReader(Slice code, int tags) {
     this(code, tags, false);
@@ -80,82 +87,83 @@ public final class StepReader {
     return zeros * CHOICES + (((int) bits >>> 1 >>> zeros) & (CHOICES - 1));
   }
 
+  static int placeOf(int context, long bits) {
+    return context * CONTEXT_ENTRIES + placeOf(bits);
+  }
+
+  int entryOf(int context, long bits) {
+    return entries[placeOf(context, bits)];
+  }
+
+  int contexts() {
+    return entries.length / CONTEXT_ENTRIES;
+  }
+
+  static boolean isEscape(int entry) {
+    return (entry & IS_ESCAPE) != 0;
+  }
+
+  static int tag(int entry) {
+    return (entry >>> TAG_SHIFT) & (StepCode.MOST_TAGS - 1);
+  }
+
+  /** Of the step that starts some bits. */
+  static long distance(int entry, long bits) {
+    return ((bits & ~(-1L << entry)) | ((long) (entry >>> 31) << entry))
+        >>> (entry >>> LENGTH_SHIFT);
+  }
+
+  /** See {@link CellReader}. */
+  long[] runs() {
+    return (entries == ESCAPES ? EMPTY : this).runs.get();
+  }
+
+  StepReader ofOneRecord(Slice code) {
+    checkArgument(!isOfOneRecord, "a record has two codes");
+    return new StepReader(code, tags, true);
+  }
+
   /** Adds the {@link RecordSteps} that end a record to a list, and leaves room for one more. */
   void read(ByteSource record, LongArrayList steps, Scratch scratch) {
-    byte[] bytes = record.array();
-    long end = (long) Byte.SIZE * (record.position() + record.remaining());
-    int first = steps.size();
-    int context = 0;
-    for (long bit = (long) Byte.SIZE * record.position(); ; ) {
-      // No step takes less than a bit.
-      int most = (int) Math.min(end - bit, BITS_AT_ONCE);
-      makeRoom(steps, most + 1, scratch);
-      bit += most - readWords(bytes, bit, most, context, steps);
-      long bits = ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-      if (end - bit < Byte.SIZE && (bits & ~(-1L << (end - bit))) == 0) {
-        return;
-      }
-      context =
-          steps.size() == first
-              ? 0
-              : StepCode.contextAfter(RecordSteps.tag(steps.get(steps.size() - 1)));
-      int entry = entries[context * CONTEXT_ENTRIES + placeOf(bits)];
-      if ((entry & IS_ESCAPE) == 0) {
-        checkArgument(bit + (entry & WIDTH_MASK) <= end, "a record ends early");
-        continue;
-      }
-      int symbol = ((int) (bits >>> entry) & ((1 << symbolBits) - 1)) ^ WIDTH_MASK;
-      bit += (entry & WIDTH_MASK) + symbolBits;
-      if (symbol == StepCode.OWN_CODE) {
-        readInOwnCode(record, (int) ((bit + 7) >>> 3), steps, scratch);
-        return;
-      }
-      long lower = ~(-1L << (symbol & WIDTH_MASK)) >>> 1;
-      long top = (1L << (symbol & WIDTH_MASK)) >>> 1;
-      bits = ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-      bit += Long.bitCount(lower);
-      checkArgument(bit <= end && symbol >>> WIDTH_BITS < tags, "a record is damaged");
-      steps.add(RecordSteps.of(top | (bits & lower), symbol >>> WIDTH_BITS));
-      context = StepCode.contextAfter(symbol >>> WIDTH_BITS);
+    StepCursor in = new StepCursor(this, record);
+    makeRoom(steps, scratch);
+    for (long step = in.next(); step != StepCursor.END; step = in.next()) {
+      makeRoom(steps, scratch);
+      in.code.readWords(in, step, steps);
     }
   }
 
-  private static void makeRoom(LongArrayList steps, int more, Scratch scratch) {
-    if (steps.size() + more > steps.buffer.length) {
+  static void makeRoom(LongArrayList steps, Scratch scratch) {
+    if (steps.size() + LEAST_ROOM > steps.buffer.length) {
       Scratch.checkFits(steps.size());
       scratch.charge(steps.size() / 2);
-      steps.buffer = Arrays.copyOf(steps.buffer, steps.size() + steps.size() / 2 + more);
+      steps.buffer = Arrays.copyOf(steps.buffer, steps.size() + steps.size() / 2 + 64 * LEAST_ROOM);
     }
   }
 
   /**
-   * Reads up to an escape, or a step that does not fit in so many bits. Returns how many of those
-   * are left. From one step to the next it waits only for the table.
+   * Takes a step, and reads on up to an escape, the record's end or a full list. From one step to
+   * the next it waits only for the table.
    */
-  private int readWords(byte[] bytes, long from, int most, int context, LongArrayList steps) {
+  private void readWords(StepCursor in, long step, LongArrayList steps) {
     int[] table = entries;
+    byte[] bytes = in.bytes;
     long[] read = steps.buffer;
     int count = steps.size();
-    long end = from + most;
-    long bit = from;
+    read[count++] = step;
+    long bit = in.bit;
+    // No step takes less than a bit.
+    long end = Math.min(in.end, bit + read.length - count - 1);
     long bits = ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-    int entry = table[context * CONTEXT_ENTRIES + placeOf(bits)];
-    while ((entry & IS_ESCAPE) == 0 && bit + (entry & WIDTH_MASK) <= end) {
-      long distance =
-          ((bits & ~(-1L << entry)) | ((long) (entry >>> 31) << entry))
-              >>> (entry >>> LENGTH_SHIFT);
-      read[count++] = RecordSteps.of(distance, (entry >>> TAG_SHIFT) & (StepCode.MOST_TAGS - 1));
+    int entry = table[placeOf(in.context, bits)];
+    while (!isEscape(entry) && bit + (entry & WIDTH_MASK) <= end) {
+      read[count++] = RecordSteps.of(distance(entry, bits), tag(entry));
       bit += entry & WIDTH_MASK;
       entry = table[((entry >>> GROUP_SHIFT) & GROUP_MASK) * CHOICES + placeOf(bits >>> entry)];
       bits = ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);
     }
     steps.elementsCount = count;
-    return (int) (end - bit);
-  }
-
-  private void readInOwnCode(ByteSource record, int from, LongArrayList steps, Scratch scratch) {
-    checkArgument(!isOfOneRecord, "a record has two codes");
-    record.skip(from - record.position());
-    new StepReader(record.readSized(), tags, true).read(record, steps, scratch);
+    in.bit = bit;
+    in.context = StepCode.contextAfter(RecordSteps.tag(read[count - 1]));
   }
 }

@@ -1,7 +1,5 @@
 package org.halvern.match.wire;
 
-import static java.util.Objects.requireNonNull;
-
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
@@ -40,7 +38,7 @@ public final class SummaryReader {
     wide = form.wideChannels;
     wideRows = new RowsBuilder[wide.length];
     entries = new Layers(scratch);
-    cells = form.cellShift == 0 ? null : new BlurredCells(form.cellShift, scratch);
+    cells = form.cellShift == 0 ? null : new BlurredCells(form, scratch);
     startBatch();
   }
 
@@ -58,13 +56,14 @@ public final class SummaryReader {
     if (record.remaining() > 0) {
       LongArrayList layer = entries.next(lane);
       int first = layer.size();
-      code.read(record, layer, scratch);
-      entries.charge(layer.size() - first);
       if (cells == null) {
+        code.read(record, layer, scratch);
         toExactEntries(lane, layer.buffer, first, layer.size());
       } else {
-        toBlurredEntries(lane, layer.buffer, first, layer.size());
+        int mark = BlurredCells.markOf(entries.layer());
+        CellReader.read(new StepCursor(code, record), lane, form.cellShift, mark, layer, scratch);
       }
+      entries.charge(layer.size() - first);
     }
   }
 
@@ -97,23 +96,6 @@ public final class SummaryReader {
     }
   }
 
-  private void toBlurredEntries(int lane, long[] steps, int first, int end) {
-    int shift = form.cellShift;
-    long firstCell =
-        (Weeks.ORIGIN >> shift) + ByteSource.unzigzag(RecordSteps.distance(steps[first]));
-    long cell = Entries.of(lane, firstCell << shift, 0);
-    steps[first] = cell + RecordSteps.tag(steps[first]);
-    steps[end] = -1;
-    long inCell = 0;
-    for (int at = Math.min(first + 1, end); steps[at] >= 0; at++) {
-      long distance = RecordSteps.distance(steps[at]);
-      long stays = (distance - 2) >> 63;
-      cell += ((distance - 1) & ~stays) << (shift + Entries.CHANNEL_BITS);
-      inCell = ((inCell + distance * Entries.SECOND) | BlurredCells.NOT_FIRST) & stays;
-      steps[at] = cell + inCell + RecordSteps.tag(steps[at]);
-    }
-  }
-
   /** What a day adds to an entry if the step is odd, and otherwise a second. */
   private static long unit(long step) {
     return Entries.SECOND + (-(step & 1) & (Entries.SECOND * (Times.SECONDS_PER_DAY - 1)));
@@ -132,16 +114,11 @@ public final class SummaryReader {
     };
   }
 
-  /** Says that sure instants that have not been read yet matter only where this is not 0. */
-  public void keepSureOf(int[] lanes) {
-    requireNonNull(cells).keepSureOf(lanes);
-  }
-
   private Rows[] split() {
     Rows merged = entries.merged();
     Rows[] rows =
-        Entries.split(
-            cells == null ? merged : cells.possible(merged), form.channels.size(), scratch);
+        Entries.split(cells == null ? merged : cells.possible(merged), form.lists(), scratch);
+    DatedLists.join(form, rows, scratch);
     for (int i = 0; i < wide.length; i++) {
       rows[wide[i]] = wideRows[i].build();
     }

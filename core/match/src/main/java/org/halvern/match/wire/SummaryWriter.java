@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Merges;
@@ -46,10 +47,16 @@ public final class SummaryWriter {
     checkArgument(channels.size() <= 1 << Entries.CHANNEL_BITS, "a summary has too many channels");
     wide = form.wideChannels;
     nextRows = new int[wide.length];
+    Rows[] lists = new Rows[form.lists()];
+    Arrays.setAll(lists, list -> list < channels.size() ? channels.get(list) : Rows.NONE);
+    for (int channel : wide) {
+      lists[channel] = Rows.NONE;
+    }
+    DatedLists.split(form, lists, scratch);
     List<Rows> plain = new ArrayList<>();
-    for (int channel = 0; channel < channels.size(); channel++) {
-      if (channels.get(channel).size > 0 && form.channels.get(channel).isPlain()) {
-        plain.add(entriesOf(channels.get(channel), channel, scratch));
+    for (int list = 0; list < lists.length; list++) {
+      if (lists[list].size > 0) {
+        plain.add(entriesOf(lists[list], list, scratch));
       }
     }
     Rows entries = Merges.merged(plain, scratch);

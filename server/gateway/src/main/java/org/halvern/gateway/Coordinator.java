@@ -195,7 +195,12 @@ record Coordinator(
           ? new Refusal(refusal.code(), "\"newSince\": " + refusal.getMessage())
           : refusal;
     }
-    return begin(request, saved, asker, startNanos, earlier);
+    Attempt attempt = begin(request, saved, asker, startNanos, earlier);
+    // Under two lists, a patient who has just withdrawn would count as one who left the cohort.
+    return earlier == null
+            || earlier.withdrawals().whoIsHidden() == attempt.withdrawals().whoIsHidden()
+        ? attempt
+        : begin(request, saved, asker, startNanos);
   }
 
   private Attempt begin(
@@ -247,11 +252,7 @@ record Coordinator(
               question.query().saved(),
               attempt.asker,
               attempt.startNanos);
-      if (next.found
-          .snapshot()
-          .directory()
-          .withdrawals()
-          .equals(snapshot.directory().withdrawals())) {
+      if (next.withdrawals().equals(attempt.withdrawals())) {
         throw refusal;
       }
       return finish(next, question, memory, abandoned);

@@ -66,7 +66,16 @@ final class WithdrawTest {
     // Late copies: neither is a conflict, and the moved event does not go back to its old patient.
     CLUSTER.client().write("a", List.of(event("moved", 1, "stays", "MOVED")));
     CLUSTER.client().write("a", List.of(event("moved", 2, ERASED, "MOVED")));
+    CLUSTER.client().write("a", List.of(event("later", 1, "stays", "MOVED")));
+    CLUSTER.client().write("a", List.of(event("later", 2, ERASED, "MOVED")));
+    CLUSTER
+        .client()
+        .writePart(
+            "b",
+            List.of(event(SECRET, 1, ERASED, SECRET)),
+            new Correction("waits", List.of("a", "b")));
     assertThat(CLUSTER.run("query", "\"MOVED\"").out()).startsWith("0 ");
+    assertThat(CLUSTER.run("export", "--site", "a").succeeded().out()).doesNotContain(SECRET);
     CLUSTER.run("load", "--site", "b", "--source", "lab", "--replace", extract).succeeded();
     assertThat(members()).containsExactly("stays");
     awaitTrue(() -> holders().isEmpty());

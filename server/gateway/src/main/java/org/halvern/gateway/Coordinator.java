@@ -36,6 +36,7 @@ import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.work.MemoryBudget;
@@ -162,6 +163,10 @@ record Coordinator(
       CompletableFuture<Directory> directory,
       long snapshotNanos,
       @Nullable Attempt earlier) {
+    Withdrawals.Id withdrawals() {
+      return whole.directory().withdrawals();
+    }
+
     Setting setting(Question question, long salt) {
       return new Setting(
           question.plan(),

@@ -108,7 +108,7 @@ final class AdminRoutes {
     if (hasWithdrawals && !witnesses.spreadWithdrawalsOverTheRest()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
-          ("site %s is retired, but must stay in cluster.yaml until most other sites know which patients have withdrawn; repeat this once they are up, or retired too")
+          "site %s is retired, but must stay in cluster.yaml until most other sites know which patients have withdrawn; repeat this once they are up, or retired too"
               .formatted(site));
     }
     List<String> others =

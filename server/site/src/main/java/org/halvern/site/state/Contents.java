@@ -231,7 +231,7 @@ public final class Contents {
       case ENROLMENT -> facts.enrol(Enrolment.parseFrom(command.getEnrolment()));
       case NEW_PATIENTS -> {
         List<String> names = command.getNewPatients().getNamesList();
-        withdrawals().noteMentions(stamp, names.stream());
+        withdrawals().noteNewPatients(stamp, names);
         names.forEach(store.patients()::number);
       }
       case STAGE_LOAD -> {

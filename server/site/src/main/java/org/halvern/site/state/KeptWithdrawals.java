@@ -2,8 +2,10 @@ package org.halvern.site.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.util.stream.Stream;
+import java.util.List;
 import org.halvern.ledger.WithdrawalCalls;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
 import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.PurgePatients;
 import org.halvern.site.proto.WithdrawalsState;
@@ -42,9 +44,22 @@ public final class KeptWithdrawals {
     list = list.merge(news);
   }
 
-  /** Notes the patients whom an entry has, whatever becomes of it. */
-  void noteMentions(long stamp, Stream<String> patients) {
-    if (list.id().erased() > 0 && patients.distinct().anyMatch(list::erases)) {
+  /** Adds an event to a write, or what a purge would leave of it. The log has it all the same. */
+  void admit(long stamp, Event event, List<Event> write) {
+    if (!list.erases(event.patient())) {
+      write.add(event);
+      return;
+    }
+    noteMention(stamp);
+    if (event.revision() > 1) {
+      write.add(
+          Event.retraction(event.id(), event.revision())
+              .with(Details.ERASED.withSource(event.details().source())));
+    }
+  }
+
+  void noteNewPatients(long stamp, List<String> patients) {
+    if (patients.stream().anyMatch(list::erases)) {
       noteMention(stamp);
     }
   }

@@ -149,8 +149,8 @@ final class WriteApplier {
       patients.register(write.getNewPatients(i), write.getNewPatientNumbers(i));
     }
     List<Event> events = store.newBatch();
-    new EventStreamReader(write.getEvents().newInput()).transferTo(events::add);
-    facts.withdrawals.noteMentions(stamp, events.stream().map(Event::patient));
+    new EventStreamReader(write.getEvents().newInput())
+        .transferTo(event -> facts.withdrawals.admit(stamp, event, events));
     List<String> newNames =
         events.stream()
             .filter(event -> !event.deleted())

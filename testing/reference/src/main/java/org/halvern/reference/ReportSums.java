@@ -21,6 +21,15 @@ public final class ReportSums {
     entries.add(new Entry(report, days, hadOutcome), Math.toIntExact(count));
   }
 
+  /** Takes one member of one report. */
+  public interface Visitor {
+    void visit(String report, long days, boolean hadOutcome);
+  }
+
+  public void forEach(Visitor visitor) {
+    entries.forEach(entry -> visitor.visit(entry.report, entry.days, entry.hadOutcome));
+  }
+
   public boolean isEmpty() {
     return entries.isEmpty();
   }

@@ -98,6 +98,18 @@ final class UpgradeReloadTest {
   }
 
   @Test
+  void andTakesItsEndAsTheCorrectionIsCarriedOver() throws IOException {
+    Event discharge = oldVisit(1, "p1", "10", "28").get(1);
+    sites.write("a", corrected(discharge, discharge.time(), 1));
+    Path data = visits("1,p1,10,28");
+    reload(data);
+    Event stay = sites.only("p1", "ADT:stay");
+
+    sites.load(data, "--replace").succeeded();
+    assertThat(sites.only("p1", "ADT:stay").details().end()).isEqualTo(stay.details().end());
+  }
+
+  @Test
   void aRetractedRowGivesNoneOfItsNewEvents() throws IOException {
     oldVisit(1, "p1", "10", "15").forEach(event -> sites.write("a", retraction(event)));
     sites.write(

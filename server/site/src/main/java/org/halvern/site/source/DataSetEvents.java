@@ -125,6 +125,12 @@ final class DataSetEvents {
     reread.add(earlier.reread);
     reread.add(findings.reread);
     new EarlierCorrections(shared, batch, reread).carryOver();
+    for (RereadRows.Span span : reread.spans) {
+      batch.compare(
+          withEnd(
+              span.event(), correctedEndOf(span.event(), span.ids()).map(corrections::asRevised)),
+          span.isOnlyKept());
+    }
   }
 
   private boolean isStored(Event joint) {
@@ -250,13 +256,17 @@ final class DataSetEvents {
       return;
     } else if (correction == null) {
       findings.doubledTransfers.noteLive(event, shared);
-      batch.compare(withCorrectedEnd(event, ids), RowIds.isOnlyKept(sent.id()));
+      if (correctedEndOf(event, ids).isPresent()) {
+        findings.reread.noteSpan(new RereadRows.Span(event, ids, RowIds.isOnlyKept(sent.id())));
+      } else {
+        batch.compare(event, RowIds.isOnlyKept(sent.id()));
+      }
       return;
     } else if (RowIds.isOnlyKept(sent.id())) {
       shared.changedRows().noteOnlyKept(correction.id());
     }
     leaveOut(event, ids, correction);
-    noteReread(sent, withCorrectedEnd(event, ids), ids, correction);
+    noteReread(sent, withEnd(event, correctedEndOf(event, ids)), ids, correction);
   }
 
   private void takeReading(Event sent) {
@@ -376,11 +386,14 @@ final class DataSetEvents {
   }
 
   /** Release 0.1 had no spans, so only the event at this one's end could be corrected. */
-  private Event withCorrectedEnd(Event span, Ids ids) {
-    Event closing =
-        span.details().end() == null
-            ? null
-            : corrections.find(batch.finder, ids.formerEnd()).orElse(null);
+  private Optional<Event> correctedEndOf(Event span, Ids ids) {
+    return span.details().end() == null
+        ? Optional.empty()
+        : corrections.find(batch.finder, ids.formerEnd());
+  }
+
+  private Event withEnd(Event span, Optional<Event> corrected) {
+    Event closing = corrected.orElse(null);
     if (closing == null) {
       return span;
     }

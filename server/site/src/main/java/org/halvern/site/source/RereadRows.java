@@ -7,10 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.halvern.formats.earlier.Edit;
+import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 
 /** What a load's batches gather for {@link EarlierCorrections}. For one thread at a time. */
 final class RereadRows {
+  /** It ends at a correction, so it waits until that has been carried over. */
+  record Span(Event event, StoredIds.Ids ids, boolean isOnlyKept) {}
+
   // By the ids of the corrections.
   final Map<String, Edit> edits = new HashMap<>();
   final Map<String, Event> ofResources = new HashMap<>();
@@ -20,8 +24,14 @@ final class RereadRows {
   final List<Event> loneDischarges = new ArrayList<>();
 
   final CorrectedEnds ends = new CorrectedEnds();
+  final List<Span> spans = new ArrayList<>();
 
   private long heapBytes;
+
+  void noteSpan(Span span) {
+    spans.add(span);
+    heapBytes += Held.inEvent(span.event());
+  }
 
   void noteEnd(Event reading, Event correction, String endedId) {
     ends.note(new Edit(reading, correction), endedId);
@@ -54,6 +64,7 @@ final class RereadRows {
     leftOut.putAll(more.leftOut);
     loneDischarges.addAll(more.loneDischarges);
     ends.add(more.ends);
+    spans.addAll(more.spans);
     heapBytes += more.heapBytes;
   }
 

@@ -30,7 +30,7 @@ final class LoadAfterUnloadTest {
   }
 
   @Test
-  void anotherZoneStopsAtARetractedRowBeforeAndAfterItsErasure() throws IOException {
+  void anotherZoneStopsAtCorrectedRowsBeforeAndAfterTheirErasure() throws IOException {
     Path data =
         sites.folder(
             "concept.csv",
@@ -40,24 +40,27 @@ final class LoadAfterUnloadTest {
             measurement_id,person_id,measurement_concept_id,measurement_datetime,value_as_number
             1,p1,1,2024-01-01 10:00:00,7
             2,p2,1,2024-01-01 10:00:00,5
+            3,p3,1,2024-01-01 10:00:00,4
             """);
     sites.load(data).succeeded();
     Event wrong = sites.only("p1", POTASSIUM);
-    sites.write("a", retraction(wrong));
+    Event misfiled = sites.only("p3", POTASSIUM);
+    Event moved = new Event(misfiled.id(), 2, false, "p4", POTASSIUM, misfiled.time(), 4, "");
+    sites.write("a", retraction(wrong), moved);
     unload("omop");
 
     for (String source : List.of("omop", "renamed")) {
       assertThat(sites.load(data, "--source", source, "--zone", "America/Chicago").expect(2).err())
-          .contains(wrong.id());
+          .contains(wrong.id(), misfiled.id());
     }
     sites.run("snapshots", "expire", "--older-than", "0", "--force").succeeded();
     // A backup waits for the erasure.
     sites.run("backup", "--site", "a", folder.resolve("a.zip")).succeeded();
     assertThat(sites.load(data, "--zone", "America/Chicago").expect(2).err())
-        .contains(wrong.id(), "before an unload");
+        .contains(wrong.id(), misfiled.id(), "before an unload");
 
     sites.load(data).succeeded();
-    assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0");
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0", "p4 4.0");
   }
 
   @Test

@@ -127,6 +127,9 @@ final class ChangedRows {
     } else if (original == null && !correction.deleted()) {
       ofAnySource.add(id);
       original = Original.of(id, request.asOwn(correction));
+      if (request.reloadsUnloaded()) {
+        considerUnknown(id, finder); // It may have changed the patient or the code.
+      }
     } else if (original == null
         && (request.mayRefreshOlderRelease() || request.reloadsUnloaded())) {
       considerUnknown(id, finder);

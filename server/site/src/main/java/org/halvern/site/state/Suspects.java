@@ -96,10 +96,10 @@ public final class Suspects {
 
   /** The command lists the new events, since they may be more than a site has room for. */
   public static String stopForUnknown(Collection<LeftRow> unknown) {
-    return ("these events were retracted under release 0.2.0 or before an unload, and this extract"
-            + " lacks their rows. If one has changed or was renumbered, it may be any of the new"
-            + " events. Load the last extract first with --replace. Or give --yes, and retract by"
-            + " its new id any that is the same:%s")
+    return ("these events were retracted under release 0.2.0, or corrected before an unload, and this"
+            + " extract lacks their rows. They may be another source's. But if one has changed or"
+            + " was renumbered, it may be any of the new events. Load the last extract first with"
+            + " --replace. Or give --yes, and retract by its new id any that is the same:%s")
         .formatted(listed(unknown.stream().map(Suspects::nameOf).toList()));
   }
 

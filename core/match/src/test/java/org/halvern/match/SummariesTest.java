@@ -224,7 +224,7 @@ class SummariesTest {
     }
     String query = "\"A\" THEN WITHIN 1 HOUR \"B\" THEN WITHIN 1 HOUR \"C\"";
     Findings sampled = run(query, new Strategy(false, 0, Ask.Kind.EXACT));
-    Findings whole = run(query, new Strategy(false, 0, Ask.Kind.EXACT, Integer.MAX_VALUE));
+    Findings whole = run(query, new Strategy(false, 0, Ask.Kind.EXACT, Integer.MAX_VALUE, false));
     assertThat(List.of(sampled.count(), whole.count())).containsOnly(1L);
     assertThat(sampled.total(Findings.Round::instants))
         .isLessThan(whole.total(Findings.Round::instants) / 10);

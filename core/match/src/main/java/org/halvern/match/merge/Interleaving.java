@@ -2,6 +2,8 @@ package org.halvern.match.merge;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.wire.ByteSource;
@@ -27,6 +29,10 @@ final class Interleaving {
   private final LongArrayList ofRecord = new LongArrayList();
   private final IntArrayList weeks = new IntArrayList();
 
+  // For each record of the batch: the list that holds its stretches, and where they start and end.
+  private final List<LongArrayList> lists = new ArrayList<>();
+  private final IntArrayList edges = new IntArrayList();
+
   Interleaving(ReceivedRecords records, long reach, Scratch scratch) {
     this.records = records;
     this.reach = reach;
@@ -37,11 +43,15 @@ final class Interleaving {
   /** For a batch whose lane 0 is at a place of the inquiry. */
   void find(int firstPlace, int lanes, Meetings meetings) {
     layers.clear();
+    lists.clear();
+    edges.elementsCount = 0;
     for (int lane = 0, number = records.first(firstPlace); lane < lanes; lane++) {
       for (; number != records.first(firstPlace + lane + 1); number++) {
         LongArrayList layer = layers.next(lane);
         int before = layer.size();
         layers.charge(read(number, lane, layer).size() - before);
+        lists.add(layer);
+        edges.add(before, layer.size());
       }
     }
     Rows sorted = layers.merged();
@@ -78,7 +88,16 @@ final class Interleaving {
           Weeks.weekOf(((long) cells.buffer[at] << Weeks.CELL_SHIFT) - reach),
           Weeks.weekOf((long) cells.buffer[at + 1] << Weeks.CELL_SHIFT));
     }
-    meetings.accept(lane, weeks, sourcesIn(firstPlace + lane, cells));
+    long sources = 0;
+    for (int number = records.first(firstPlace + lane);
+        number < records.first(firstPlace + lane + 1);
+        number++) {
+      int at = number - records.first(firstPlace);
+      sources |=
+          (touches(lists.get(at), edges.get(2 * at), edges.get(2 * at + 1), cells) ? 1L : 0L)
+              << records.source(number);
+    }
+    meetings.accept(lane, weeks, sources);
     cells.elementsCount = 0;
   }
 
@@ -90,13 +109,15 @@ final class Interleaving {
     long sources = 0;
     for (int number = records.first(place); number < records.first(place + 1); number++) {
       ofRecord.elementsCount = 0;
-      sources |= (touches(read(number, 0, ofRecord), cells) ? 1L : 0L) << records.source(number);
+      sources |=
+          (touches(read(number, 0, ofRecord), 0, ofRecord.size(), cells) ? 1L : 0L)
+              << records.source(number);
     }
     return sources;
   }
 
-  private static boolean touches(LongArrayList stretches, IntArrayList cells) {
-    for (int at = 0, run = 0; at < stretches.size() && run < cells.size(); ) {
+  private static boolean touches(LongArrayList stretches, int from, int to, IntArrayList cells) {
+    for (int at = from, run = 0; at < to && run < cells.size(); ) {
       if (StretchSteps.cellOf(StretchSteps.lastPlace(stretches.buffer[at])) < cells.buffer[run]) {
         at++;
       } else if (StretchSteps.cellOf(StretchSteps.firstPlace(stretches.buffer[at]))

@@ -24,8 +24,11 @@ import org.halvern.match.wire.Trial;
  * @param checks whether witnesses are checked
  * @param lead the anchor that is asked for first, or {@link Unit#NONE}
  * @param sampleFrom with so many places to match, a patient sends a sample before the summary
+ * @param defersBirths whether a breakdown asks for births only of those whom the summary leaves
+ *     possible members
  */
-public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFrom) {
+public record Strategy(
+    boolean checks, int lead, Ask.Kind summary, int sampleFrom, boolean defersBirths) {
   private static final int SAMPLE_FROM = 512;
 
   public static final Strategy DIRECT = new Strategy(false, Unit.NONE, Ask.Kind.EXACT);
@@ -65,6 +68,9 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   /** The share that is guessed to be read again, if blurred times cannot give an exact index. */
   private static final double MEMBERS = 0.7;
 
+  /** With a smaller share matching at home, the births of all others cost more than a round. */
+  private static final double FEW_MEMBERS = 0.1;
+
   /** Gives a unit its strategy. */
   public interface Chooser {
     Strategy choose(PreparedPlan plan, int unit, Sizes sizes);
@@ -81,7 +87,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   private record Priced(Strategy strategy, double price) {}
 
   public Strategy(boolean checks, int lead, Ask.Kind summary) {
-    this(checks, lead, summary, SAMPLE_FROM);
+    this(checks, lead, summary, SAMPLE_FROM, false);
   }
 
   /** Takes the way that is expected to cost least. */
@@ -135,11 +141,13 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
           for (int anchor = 0; anchor < trial.leads().size(); anchor++) {
             Trial.Lead lead = trial.leads().get(anchor);
             Unit.Anchor step = plan.unit(unit).anchors().get(anchor);
-            // Other sites' places widen a focus, but of the sites' own firsts only one is the
-            // first.
+            // Other sites' places widen a focus, unless their events rule out as many. Of the
+            // sites' own firsts only one is the first.
             double own = Math.min(1, lead.focused() / (1.0 + trial.sent()));
             double share =
-                step.single() ? own * sizes.patients() / sizes.fragments() : Math.sqrt(own);
+                step.single()
+                    ? own * sizes.patients() / sizes.fragments()
+                    : step.isRefutable() ? own : Math.sqrt(own);
             double runs = lead.runs() * (step.single() ? 1 : sizes.fragments() / sizes.patients());
             double leading =
                 round
@@ -153,7 +161,21 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
                     leading + (step.sure() == Unit.NONE ? 1 : UNSTITCHED) * rest + doubts));
           }
         });
-    return Collections.min(ways, Comparator.comparingDouble(Priced::price)).strategy();
+    return Collections.min(ways, Comparator.comparingDouble(Priced::price))
+        .strategy()
+        .withBirths(plan.unit(unit), sizes);
+  }
+
+  /** Some ways take two rounds after the summary anyway. */
+  private Strategy withBirths(Unit unit, Sizes sizes) {
+    boolean areFew =
+        sizes.fragments() > sizes.everyone()
+            && sizes.trial().members() < FEW_MEMBERS * sizes.trial().patients();
+    boolean defers =
+        summary == Ask.Kind.STRETCHES
+            || summaryAsk(unit).firstGoalsOnly()
+            || (summary == Ask.Kind.COARSE && lead == Unit.NONE && areFew);
+    return new Strategy(checks, lead, summary, sampleFrom, unit.isRough() && defers);
   }
 
   /** For tests: any strategy that a unit admits must give the same verdicts. */
@@ -171,7 +193,8 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
         random.nextInt(4) > 0,
         lead,
         kinds.get(random.nextInt(kinds.size())),
-        random.nextBoolean() ? SAMPLE_FROM : 1 + random.nextInt(2));
+        random.nextBoolean() ? SAMPLE_FROM : 1 + random.nextInt(2),
+        unit.isRough() && random.nextBoolean());
   }
 
   public static boolean canBlur(PreparedPlan plan, int unit) {

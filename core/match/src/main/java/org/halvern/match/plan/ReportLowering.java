@@ -58,7 +58,7 @@ final class ReportLowering {
             List.of(),
             List.of(),
             List.of(),
-            List.of(new Unit.Anchor(0, index, Unit.NONE, true, 0)),
+            List.of(new Unit.Anchor(0, index, Unit.NONE, true, false, 0)),
             null,
             Unit.NONE,
             null,

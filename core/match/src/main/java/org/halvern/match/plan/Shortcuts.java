@@ -52,18 +52,27 @@ final class Shortcuts {
     int number = anchorSteps.get(window);
     Chain.Step step = chain.step(number);
     boolean single = step.operand() instanceof Pattern.Edge;
+    boolean isRefutable =
+        step.guards().stream()
+            .anyMatch(guard -> guard instanceof Guard.Around && Chain.forbids(guard));
     int bare = merged.ends(step.operand());
     int guarded = merged.ends(step.pattern());
     anchors.add(
         new Unit.Anchor(
-            window, bare, Unit.NONE, single, cellShift(chain, List.of(step.with(List.of())))));
+            window,
+            bare,
+            Unit.NONE,
+            single,
+            false,
+            cellShift(chain, List.of(step.with(List.of())))));
     if (guarded != bare) {
       anchors.add(
-          new Unit.Anchor(window, guarded, Unit.NONE, single, cellShift(chain, List.of(step))));
+          new Unit.Anchor(
+              window, guarded, Unit.NONE, single, isRefutable, cellShift(chain, List.of(step))));
     }
     int sure = mayConfirm ? stitched(chain, number, guarded) : Unit.NONE;
     if (sure != Unit.NONE) {
-      anchors.add(new Unit.Anchor(window, guarded, sure, single, 0));
+      anchors.add(new Unit.Anchor(window, guarded, sure, single, isRefutable, 0));
     }
     return List.copyOf(anchors);
   }
@@ -90,6 +99,7 @@ final class Shortcuts {
         anchorSteps.indexOf(kept.getLast()),
         new Lowering(ops, scale, reductions).ends(Chain.sequenceOf(steps)),
         Unit.NONE,
+        false,
         false,
         cellShift(chain, steps));
   }

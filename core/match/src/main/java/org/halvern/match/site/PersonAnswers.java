@@ -90,13 +90,14 @@ final class PersonAnswers implements Answers {
 
   @Override
   public Slice answer() {
+    int[] places = new int[asked.size()];
+    for (int at = 0; at < places.length; at++) {
+      places[at] = Bits.rank(bits, before, asked.buffer[at]);
+    }
     return Sections.write(
         scope.ranges,
-        (out, range) -> {
-          for (int i = range == 0 ? 0 : rangeEnds[range - 1]; i < rangeEnds[range]; i++) {
-            records.write(Bits.rank(bits, before, asked.buffer[i]), out);
-          }
-        });
+        (out, range) ->
+            records.write(places, range == 0 ? 0 : rangeEnds[range - 1], rangeEnds[range], out));
   }
 
   @Override

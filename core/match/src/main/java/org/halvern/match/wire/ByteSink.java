@@ -53,6 +53,13 @@ public final class ByteSink {
     return this;
   }
 
+  ByteSink writeChar(int value) {
+    reserve(Long.BYTES);
+    setWord(bytes, size, value);
+    size += Character.BYTES;
+    return this;
+  }
+
   public ByteSink writeSigned(long value) {
     return writeUnsigned(zigzag(value));
   }

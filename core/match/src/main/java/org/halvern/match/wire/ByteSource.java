@@ -104,6 +104,11 @@ public final class ByteSource {
     return count;
   }
 
+  int readChar() {
+    skip(Character.BYTES);
+    return (char) word(bytes, position - Character.BYTES);
+  }
+
   public int readInt() {
     long value = readUnsigned();
     checkArgument(value >>> 31 == 0, "a number is out of range");

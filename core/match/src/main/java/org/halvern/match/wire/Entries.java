@@ -16,6 +16,9 @@ public final class Entries {
   /** Makes every time of an event positive. */
   private static final long TIME_BIAS = 1L << 36;
 
+  /** So many can each have room for all entries, which spares counting them. */
+  private static final int FEW_CHANNELS = 4;
+
   private Entries() {}
 
   static long of(int lane, long time, int channel) {
@@ -46,8 +49,12 @@ public final class Entries {
     int[] sizes = new int[Integer.highestOneBit(Math.max(1, 2 * channels - 1))];
     int mask = sizes.length - 1;
     long[] all = entries.starts;
-    for (int i = 0; i < entries.size; i++) {
-      sizes[(int) all[i] & mask]++;
+    if (sizes.length <= FEW_CHANNELS && entries.size < Scratch.LARGE / 2) {
+      Arrays.fill(sizes, 0, channels, entries.size);
+    } else {
+      for (int i = 0; i < entries.size; i++) {
+        sizes[(int) all[i] & mask]++;
+      }
     }
     long[][] keys = new long[sizes.length][];
     Arrays.setAll(keys, channel -> scratch.longs(sizes[channel]));

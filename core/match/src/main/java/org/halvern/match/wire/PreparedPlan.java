@@ -24,7 +24,7 @@ import org.halvern.model.query.Selectors;
 
 /** A plan with its bytes, and what is worked out from it once. Safe for many threads. */
 public final class PreparedPlan {
-  private static final int DEFLATE_FROM_BYTES = 2048;
+  private static final int DEFLATE_FROM_BYTES = 512;
   private static final int BYTES_PER_LISTED_CODE = 12;
 
   /** Its codes take over twenty times their bytes of the heap, once a store has resolved them. */

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * How large a site's summaries of a sample of its patients came out, in each way. Trials add up.
  *
+ * @param members how many of the patients match at home, where that has a bearing
  * @param read the instants that a summary reads; {@code sent}, those that an exact one holds
  * @param early those that one of {@link Ask.Kind#EARLY} holds
  * @param doubtful how many of those sent are of patients whom blurring would leave in doubt
@@ -16,6 +17,7 @@ import java.util.List;
  */
 public record Trial(
     long patients,
+    long members,
     long read,
     long sent,
     long early,
@@ -24,7 +26,7 @@ public record Trial(
     long stretches,
     long interleaved,
     List<Lead> leads) {
-  public static final Trial NONE = new Trial(0, 0, 0, 0, 0, 0, 0, 0, List.of());
+  public static final Trial NONE = new Trial(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
   /**
    * @param read the instants that leading reads; {@code sent}, those that it sends
@@ -44,6 +46,7 @@ public record Trial(
     }
     return new Trial(
         patients + other.patients,
+        members + other.members,
         read + other.read,
         sent + other.sent,
         early + other.early,

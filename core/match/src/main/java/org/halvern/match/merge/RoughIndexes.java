@@ -1,0 +1,82 @@
+package org.halvern.match.merge;
+
+import com.carrotsearch.hppc.IntArrayList;
+import org.halvern.match.merge.Verdicts.Turn;
+import org.halvern.match.wire.OutputWriter;
+import org.halvern.match.wire.Weeks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the bounds on the indexes of one unit's members. If they lie in one cell of the breakdown,
+ * the earlier stands for the index. Otherwise the weeks up to the end of some match hold the
+ * earliest one. A member whose birth has not come waits a round for it.
+ */
+final class RoughIndexes {
+  private static final int FIELDS = 3;
+
+  private final Verdicts verdicts;
+
+  /** By candidate, of those who wait. */
+  private long[] bounds = {};
+
+  /** For the births of this round. */
+  IntArrayList waiting = new IntArrayList(0);
+
+  RoughIndexes(Verdicts verdicts) {
+    this.verdicts = verdicts;
+  }
+
+  boolean hasOneCell(
+      int candidate, long earliest, long latest, @Nullable RangeBreakdown breakdown) {
+    return verdicts.unit.isRough()
+        && (breakdown == null
+            || breakdown.hasOneCell(verdicts.fragments.patients[candidate], earliest, latest));
+  }
+
+  /**
+   * @param end no earlier than that of some match
+   */
+  void take(
+      int candidate,
+      long earliest,
+      long latest,
+      long end,
+      Proof proof,
+      @Nullable RangeBreakdown breakdown) {
+    if (verdicts.unit.isRough()
+        && breakdown != null
+        && !breakdown.knowsBirth(verdicts.fragments.patients[candidate])) {
+      bounds = bounds.length == 0 ? new long[FIELDS * verdicts.fragments.patients.length] : bounds;
+      bounds[FIELDS * candidate] = earliest;
+      bounds[FIELDS * candidate + 1] = latest;
+      bounds[FIELDS * candidate + 2] = end;
+      verdicts.moveOn(candidate, proof, Turn.BIRTH);
+    } else {
+      settle(candidate, earliest, latest, end, proof, breakdown);
+    }
+  }
+
+  void settleWaiting(RangeBreakdown breakdown) {
+    for (int candidate : waiting.toArray()) {
+      int at = FIELDS * candidate;
+      settle(candidate, bounds[at], bounds[at + 1], bounds[at + 2], Proof.COARSE, breakdown);
+    }
+    waiting.clear();
+  }
+
+  private void settle(
+      int candidate,
+      long earliest,
+      long latest,
+      long end,
+      Proof proof,
+      @Nullable RangeBreakdown breakdown) {
+    if (hasOneCell(candidate, earliest, latest, breakdown)) {
+      OutputWriter.writeInstant(earliest, verdicts.outputs.start(candidate));
+      verdicts.outputs.end(candidate);
+      verdicts.moveOn(candidate, proof, Turn.DONE);
+    } else {
+      verdicts.takeSample(candidate, proof, Weeks.weekOf(earliest), Weeks.weekOf(end));
+    }
+  }
+}

@@ -3,6 +3,7 @@ package org.halvern.replication;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -79,6 +80,9 @@ public interface Replica extends AutoCloseable {
 
   /** Whether the state may be read. */
   boolean isServing();
+
+  /** As in {@link #status}, which costs far more. */
+  Optional<String> leaderNode();
 
   ReplicaStatus status();
 

@@ -17,8 +17,8 @@ import org.halvern.replication.Mark;
 
 /**
  * Gathers commands into log entries. A lone caller's command goes at once, and so does a query's.
- * While callers overlap, an entry gathers for {@link #GATHERING}, since an entry costs the replicas
- * far more than the commands in it.
+ * While callers overlap, an entry gathers for up to {@link #GATHERING}, since an entry costs the
+ * replicas far more than the commands in it.
  *
  * <p>Bulk commands have a lane of their own, one to an entry, so a report is never queued behind
  * more than {@link #BULK_IN_FLIGHT} of them however many sites are loading.
@@ -28,7 +28,7 @@ final class CommandQueue {
   static final int URGENT_IN_FLIGHT = 3;
 
   private static final Duration GATHERING =
-      Duration.ofMillis(Integer.getInteger("halvern.ledger.gatherMillis", 5));
+      Duration.ofMillis(Integer.getInteger("halvern.ledger.gatherMillis", 25));
   private static final Duration PROPOSE_TIMEOUT = Duration.ofSeconds(4);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final int MAX_BATCH_BYTES = 2 << 20;

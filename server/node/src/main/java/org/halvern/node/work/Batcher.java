@@ -14,14 +14,12 @@ import org.halvern.node.Deadline;
 
 /**
  * Lets concurrent callers share a round trip. A lone caller is sent at once; while callers overlap,
- * each batch gathers for a moment first. The queue holds only callers who still wait.
+ * a batch waits for as much {@link Company} as repays the wait. The queue holds only callers who
+ * still wait.
  */
 public final class Batcher<I, O> {
   /** For callers who are limited in some other way. */
   public static final long UNLIMITED = Long.MAX_VALUE;
-
-  /** Random arrivals leave gaps, so an overlap counts for this many times the gathering. */
-  private static final int OVERLAP_MEMORY = 10;
 
   /**
    * Weights are in a unit of the caller's choice.
@@ -29,7 +27,8 @@ public final class Batcher<I, O> {
    * @param inFlight how many batches may be under way at once
    * @param fullWeight a batch takes no further item once it weighs this much
    * @param worthwhileWeight a batch this heavy does not wait for more
-   * @param gathering how long the first item of a lighter batch waits for others
+   * @param gathering the waiting, added up over callers, that one batch fewer is worth. Nobody
+   *     waits longer
    * @param queuedWeight an item that would make the queue heavier than this is refused
    */
   public record Limits(
@@ -54,13 +53,13 @@ public final class Batcher<I, O> {
   }
 
   private final Limits limits;
+  private final Company company;
   private final Function<List<I>, List<O>> send;
   private final SequencedSet<Call<I, O>> queue = new LinkedHashSet<>();
   private long queuedWeight;
   private int senders;
   private int sending;
   private boolean hurried;
-  private Deadline overlapForgotten = Deadline.now();
 
   /**
    * @param send returns one result for each item, in order, and may block
@@ -68,6 +67,7 @@ public final class Batcher<I, O> {
   public Batcher(Limits limits, Function<List<I>, List<O>> send) {
     this.limits = limits;
     this.send = send;
+    company = new Company(limits.gathering());
   }
 
   /** Submits an item and waits for its result. */
@@ -85,15 +85,12 @@ public final class Batcher<I, O> {
     if (weight > limits.queuedWeight() - queuedWeight) {
       throw new Refusal(ErrorCode.OVERLOADED, "it is overloaded");
     }
-    if (sending > 0 || !queue.isEmpty()) {
-      overlapForgotten = Deadline.after(limits.gathering().multipliedBy(OVERLAP_MEMORY));
-    }
-    Duration wait = overlapForgotten.passed() ? Duration.ZERO : limits.gathering();
-    Call<I, O> call = new Call<>(item, weight, Deadline.after(wait));
+    company.noteArrival(System.nanoTime());
+    Call<I, O> call = new Call<>(item, weight, Deadline.after(limits.gathering()));
     queue.add(call);
     queuedWeight += weight;
     var _ = call.result.whenComplete((_, _) -> leave(call));
-    if (queuedWeight >= limits.worthwhileWeight()) {
+    if (!shouldWait()) {
       notifyAll();
     }
     startSenderIfNeeded();
@@ -109,6 +106,7 @@ public final class Batcher<I, O> {
   private synchronized void leave(Call<I, O> call) {
     if (queue.remove(call)) {
       queuedWeight -= call.weight;
+      company.noteLeaving(1, System.nanoTime());
     }
   }
 
@@ -140,6 +138,7 @@ public final class Batcher<I, O> {
     } finally {
       synchronized (this) {
         sending--;
+        company.noteLeaving(batch.size(), System.nanoTime());
       }
     }
   }
@@ -167,12 +166,17 @@ public final class Batcher<I, O> {
     return batch;
   }
 
+  private boolean shouldWait() {
+    return !hurried
+        && !queue.isEmpty()
+        && queuedWeight < limits.worthwhileWeight()
+        && !queue.getFirst().due.passed()
+        && company.isWorthAwaiting(queue.size(), System.nanoTime());
+  }
+
   private synchronized void awaitCompany() {
     try {
-      while (!hurried
-          && !queue.isEmpty()
-          && queuedWeight < limits.worthwhileWeight()
-          && !queue.getFirst().due.passed()) {
+      while (shouldWait()) {
         TimeUnit.NANOSECONDS.timedWait(this, queue.getFirst().due.left().toNanos());
       }
     } catch (InterruptedException e) {

@@ -138,6 +138,11 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public Optional<String> leaderNode() {
+    return supervisor.member().flatMap(RatisMember::leaderNode);
+  }
+
+  @Override
   public ReplicaStatus status() {
     Optional<RatisMember> member = supervisor.member().filter(RatisMember::isTrusted);
     return new ReplicaStatus(
@@ -145,7 +150,7 @@ public final class GroupReplica implements Replica {
         supervisor.problems(),
         member.map(RatisMember::id).orElse(""),
         isLeader(),
-        member.flatMap(RatisMember::leaderNode),
+        leaderNode(),
         applied());
   }
 

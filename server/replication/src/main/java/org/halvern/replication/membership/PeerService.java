@@ -68,6 +68,7 @@ final class PeerService implements Peers.Handler, AutoCloseable {
     Executor executor =
         switch (request.getKindCase()) {
           case PROPOSE, CONFIRM, ADMIT, HOLD, TIME_MAJORITY -> Thread::startVirtualThread;
+          case PING -> Runnable::run;
           default -> diskThreads;
         };
     try {

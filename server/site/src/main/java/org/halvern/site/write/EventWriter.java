@@ -47,15 +47,15 @@ public final class EventWriter {
   /**
    * An entry and its report cost several syncs and a dozen messages whatever their size, so small
    * writes wait briefly for company. They do not wait for the entry before theirs, which takes a
-   * round trip to the ledger and would pass each of its delays on. A wait of 90 ms saves a quarter
-   * of the cores, and delays acknowledgments by 70 ms (journal/how-long-writes-gather.md).
+   * round trip to the ledger and would pass each of its delays on. Most go with the next write or
+   * alone, long before the limit (journal/how-long-writes-gather.md).
    */
   private static final Batcher.Limits BATCHES =
       new Batcher.Limits(
           Reporter.MAX_IN_FLIGHT - 1,
           1 << 20,
           8 * REQUEST_WEIGHT_BYTES,
-          Duration.ofMillis(Integer.getInteger("halvern.site.gatherMillis", 15)),
+          Duration.ofMillis(Integer.getInteger("halvern.site.gatherMillis", 90)),
           Batcher.UNLIMITED);
 
   /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */

@@ -125,7 +125,6 @@ public final class Siblings {
   private <Q, R> Optional<R> askLeader(RpcMethod<Q, R> method, Q request, Deadline deadline) {
     try {
       return replica
-          .status()
           .leaderNode()
           .filter(name -> !isSelf(name))
           .map(leader -> call(leader, method, request, MOST_WAIT_FOR_LEADER))

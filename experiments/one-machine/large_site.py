@@ -83,6 +83,8 @@ def read_backup() -> None:
 
 def time_upkeep() -> None:
     run("down")
+    while process_files("stat"):  # A large process takes a moment to go.
+        time.sleep(0.1)
     with timed("start"):
         run("up", "--timeout", 900)
     with timed("backup"):
@@ -95,6 +97,7 @@ def time_upkeep() -> None:
     if replicas > 2:
         run("down", "--node", "a-3")
         shutil.rmtree(cluster / "data/a-3")
+        time.sleep(3)
         with timed("catch-up"):
             run("up", "--timeout", 900)
 

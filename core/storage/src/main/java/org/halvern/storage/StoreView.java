@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.halvern.model.Background;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
@@ -36,6 +37,8 @@ import org.halvern.storage.state.Visibility;
  * it nor its selections may be used.
  */
 public final class StoreView implements Timelines, AutoCloseable {
+  private static final int EVENTS_BETWEEN_PAUSES = 1 << 11;
+
   private static final int MOST_PARTS_OF_A_SMALL_PROBE = 64;
 
   private final StoreHead.Pin pin;
@@ -164,7 +167,14 @@ public final class StoreView implements Timelines, AutoCloseable {
    */
   public long digest() {
     long[] sum = {0};
-    export(event -> sum[0] += EventHash.of(event));
+    export(
+        event -> {
+          long hash = EventHash.of(event);
+          sum[0] += hash;
+          if (hash % EVENTS_BETWEEN_PAUSES == 0) {
+            Background.giveWay();
+          }
+        });
     return sum[0];
   }
 

@@ -20,7 +20,10 @@ import org.halvern.model.Refusal;
 import org.halvern.storage.compaction.PatientRanges;
 import org.halvern.storage.compaction.Rewrite;
 import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.Retention;
+import org.halvern.storage.state.RowSource;
 import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.write.StandingRows;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -240,12 +243,31 @@ final class StoreModelTest {
   private void erase() {
     assertThat(store.erase("s0", store.head().state().horizon())).isTrue();
     RoaringBitmap patients = store.patientsWithEvents(-1);
+    assertThat(patients).isEqualTo(patientsRowByRow());
     for (Version version : versions) {
       assertThat(model.live(version.position, version.waitingParts))
           .allMatch(event -> patients.contains(RandomData.number(event.patient())));
     }
     store.compact();
     assertThat(store.patientsWithEvents(-1)).isEqualTo(patients);
+  }
+
+  private RoaringBitmap patientsRowByRow() {
+    Retention retention = store.head().retention();
+    var standing = new StandingRows(store.head().state());
+    var patients = new RoaringBitmap();
+    for (Layer layer : store.head().state().layers()) {
+      RowSource source = layer.source();
+      for (int row = 0; row < layer.rows(); row++) {
+        long born = source.born(row);
+        if (!source.content(row).isRetraction()
+            && !retention.withdrawn().contains(born)
+            && !standing.hasKill(source, row, kill -> retention.isFinal(kill, born))) {
+          patients.add(source.patient(row));
+        }
+      }
+    }
+    return patients;
   }
 
   private void reopen() {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -118,6 +119,11 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   /** What a site gives when it is asked for its totals. The others refuse. */
   final Map<String, Totals> totals = new ConcurrentHashMap<>();
 
+  /**
+   * A site is listing its codes for as long as its queue has room for the replica that is asked.
+   */
+  final Map<String, Queue<String>> askedWhileListing = new ConcurrentHashMap<>();
+
   /** The shares that have reached the second gateway. */
   final AtomicInteger helpedShares = new AtomicInteger();
 
@@ -206,9 +212,14 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
         SiteCalls.SUMMARIZE, (asked, call) -> summarize(node.name(), matcher, asked, call));
     server.handleBlocking(
         TotalsCall.METHOD,
-        (wanted, _) ->
-            Optional.ofNullable(totals.get(wanted.getSite()))
-                .orElseThrow(() -> new Refusal(ErrorCode.UNAVAILABLE, "no totals")));
+        (wanted, _) -> {
+          Queue<String> asked = askedWhileListing.get(wanted.getSite());
+          if (asked != null && asked.offer(node.name())) {
+            throw new Refusal(ErrorCode.OVERLOADED, "still listing");
+          }
+          return Optional.ofNullable(totals.get(wanted.getSite()))
+              .orElseThrow(() -> new Refusal(ErrorCode.UNAVAILABLE, "no totals"));
+        });
     server.start();
     replicas.put(node.name(), server);
   }

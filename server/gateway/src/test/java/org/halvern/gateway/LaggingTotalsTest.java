@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.stream.IntStream;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.model.Event;
@@ -153,6 +155,17 @@ class LaggingTotalsTest {
       cluster.totals.put("b", largeList().setVersion(version).build());
       GatewayTest.await(() -> next.of("b").orElseThrow().unlisted() == 0);
     }
+  }
+
+  @Test
+  void aReplicaThatIsListingIsAskedAgainAndSparesTheOthers() throws Exception {
+    var asked = new ArrayBlockingQueue<String>(200);
+    cluster.askedWhileListing.put("b", asked);
+    GatewayTest.await(() -> asked.remainingCapacity() == 0);
+    // A pause of this process may pass one over, but no fetch goes back to it.
+    List<String> replicas = List.copyOf(asked);
+    assertThat(IntStream.range(1, 200).filter(at -> !replicas.get(at).equals(replicas.get(at - 1))))
+        .hasSizeLessThan(50);
   }
 
   private static Totals.Builder largeList() {

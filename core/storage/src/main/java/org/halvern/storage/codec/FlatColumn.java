@@ -89,6 +89,17 @@ public final class FlatColumn {
     return new FlatColumn(fields, base, step, width, start + first * width);
   }
 
+  /** The numbers at the first so many indexes, with their cache misses overlapped. */
+  public void getAll(int[] indexes, int count, long[] numbers) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = indexes[i];
+    }
+    fields.gather(numbers, count, start, width, numbers);
+    for (int i = 0; i < count; i++) {
+      numbers[i] = base + (numbers[i] & mask) * step;
+    }
+  }
+
   public long get(int index) {
     return base + (fields.longAt(start + index * width) & mask) * step;
   }

@@ -49,6 +49,7 @@ public final class CodeListing {
   private final CodeVisitor visitor;
   private final int[] patients = new int[PackedColumn.BLOCK];
   private final int[] moments = new int[PackedColumn.BLOCK];
+  private final long[] times = new long[PackedColumn.BLOCK];
   private final Iterator<Part> parts;
   private @Nullable Part next;
 
@@ -122,8 +123,9 @@ public final class CodeListing {
       if (lanes != 0) {
         view.segment.patients.read(block, lanes, patients);
         int count = view.segment.postings.read(block, lanes, moments, 0);
+        view.segment.moments.times.getAll(moments, count, times);
         for (int i = 0; i < count; i++) {
-          visit(patients[i], view.segment.moments.times.get(moments[i]), tally);
+          visit(patients[i], times[i], tally);
         }
       }
     }

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +19,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.halvern.match.merge.SiteTotals;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.rpc.Failures;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.Totals;
@@ -38,9 +42,6 @@ import org.slf4j.LoggerFactory;
 final class PublishedTotals {
   private static final Logger LOG = LoggerFactory.getLogger(PublishedTotals.class);
   static final Duration MOST_WAIT_FOR_SITE = Duration.ofSeconds(6);
-
-  /** A replica has this long before the next is asked too. */
-  private static final Duration HEAD_START = Duration.ofSeconds(1);
 
   /** Bounds the replies in memory at once. */
   private static final int SITES_AT_ONCE = 8;
@@ -229,16 +230,31 @@ final class PublishedTotals {
             .build();
     CompletableFuture<Optional<Totals>> first = new CompletableFuture<>();
     List<CompletableFuture<?>> ends = new ArrayList<>();
-    for (NodeConfig replica : node.cluster().replicas(site)) {
-      if (!first.isDone()) {
-        ends.add(
-            node.rpcClient()
-                .call(replica, TotalsCall.METHOD, wanted, MOST_WAIT_FOR_SITE)
-                .handle(
-                    (totals, failure) -> failure == null && first.complete(Optional.of(totals))));
-        CompletableFuture.anyOf(first, ends.getLast())
-            .completeOnTimeout(false, HEAD_START.toNanos(), TimeUnit.NANOSECONDS)
-            .join();
+    Deadline deadline = Deadline.after(MOST_WAIT_FOR_SITE);
+    // All gateways ask in one order, so one replica does the work. It is not always a site's first.
+    List<NodeConfig> replicas = new ArrayList<>(node.cluster().replicas(site));
+    Collections.rotate(replicas, site.hashCode());
+    for (int next = 0; next < replicas.size() && !first.isDone(); ) {
+      CompletableFuture<Boolean> isListing =
+          node.rpcClient()
+              .call(replicas.get(next), TotalsCall.METHOD, wanted, MOST_WAIT_FOR_SITE)
+              .handle(
+                  (totals, failure) -> {
+                    if (failure == null) {
+                      first.complete(Optional.of(totals));
+                    }
+                    return failure != null
+                        && Failures.unwrap(failure) instanceof Refusal refusal
+                        && refusal.code() == ErrorCode.OVERLOADED;
+                  });
+      ends.add(isListing);
+      CompletableFuture.anyOf(first, isListing)
+          .completeOnTimeout(false, TotalsCall.MOST_SILENCE.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
+      if (!isListing.getNow(false)) {
+        next++;
+      } else if (deadline.passed()) {
+        break;
       }
     }
     CompletableFuture.anyOf(

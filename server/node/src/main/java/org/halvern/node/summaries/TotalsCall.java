@@ -6,6 +6,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;
 import org.halvern.node.config.Role;
@@ -19,6 +20,12 @@ public final class TotalsCall {
 
   /** A list that is reckoned at this fits in a message, with room for the other totals. */
   public static final long MOST_HEAP_BYTES = 2L * (RpcMethod.MAX_MESSAGE_BYTES - (8 << 20));
+
+  /**
+   * A replica that needs longer refuses with {@code OVERLOADED}, goes on listing, and is asked
+   * again. One that is silent for this long is passed over.
+   */
+  public static final Duration MOST_SILENCE = Duration.ofSeconds(1);
 
   private TotalsCall() {}
 

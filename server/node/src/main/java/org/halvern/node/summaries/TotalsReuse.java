@@ -1,7 +1,9 @@
 package org.halvern.node.summaries;
 
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
 import java.time.Duration;
+import java.time.Instant;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
 
@@ -20,6 +22,16 @@ public record TotalsReuse(SiteVersion listed, long events, Duration span, Deadli
 
   public static TotalsReuse ofNew(Totals totals) {
     return of(totals, spanOf(totals));
+  }
+
+  /** Large sites each have their own moment, so that those loaded together do not list together. */
+  public static TotalsReuse untilTurnOf(String site, Totals totals, Instant now) {
+    if (!spanOf(totals).equals(LONGEST)) {
+      return ofNew(totals);
+    }
+    long turn = Hashing.murmur3_32_fixed().hashUnencodedChars(site).asInt();
+    return of(
+        totals, Duration.ofMillis(Math.floorMod(turn - now.toEpochMilli(), LONGEST.toMillis())));
   }
 
   public static TotalsReuse of(Totals totals, Duration left) {

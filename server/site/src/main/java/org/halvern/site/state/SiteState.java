@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.halvern.model.Background;
 import org.halvern.model.Refusal;
 import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
@@ -101,12 +102,18 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
   /** Of the live events, without the parts that wait. */
   @Override
   public Optional<Digest> digest() {
+    Background background = contents().store().background();
     StoreView view = contents().view(contents().newestVersion());
     return Optional.of(
         new Digest() {
           @Override
           public long compute() throws IOException {
-            return watched(view::digest);
+            long[] sum = {0};
+            return watched(
+                () -> {
+                  background.paced(() -> sum[0] = view.digest()).run();
+                  return sum[0];
+                });
           }
 
           @Override

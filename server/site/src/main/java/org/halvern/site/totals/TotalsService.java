@@ -6,12 +6,12 @@ import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
-import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.TotalsWanted;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
@@ -21,35 +21,32 @@ import org.halvern.storage.StoreView;
 public final class TotalsService implements AutoCloseable {
   private static final Duration MOST_WAIT_FOR_VERSION = Duration.ofSeconds(1);
 
+  /** Leaves a far site's answer the time to arrive. */
+  private static final Duration MOST_WAIT_FOR_LIST = TotalsCall.MOST_SILENCE.minusMillis(600);
+
   /** Those of some 100,000 codes. They travel in one message with the list of codes. */
   private static final long MOST_TREND_BYTES = 6 << 20;
 
   private final String site;
   private final SiteViews views;
   private final ExecutorService thread;
-  private Totals last = Totals.getDefaultInstance();
-  private long lastHeapBytes;
-  private TotalsReuse reuse = TotalsReuse.ofNew(last);
+  private final Listings listings;
 
   public TotalsService(NodeContext node, SiteViews views) {
     this.site = node.self().requireSite();
     this.views = views;
     thread = node.scheduler().background().pool("totals", 1);
-    node.rpcServer().handleBlocking(TotalsCall.METHOD, thread, this::answer);
+    listings = new Listings(site, thread, this::list);
+    node.rpcServer().handleBlocking(TotalsCall.METHOD, this::answer);
   }
 
   private Totals answer(TotalsWanted wanted, RpcCall call) {
     if (!wanted.getSite().equals(site) || !views.isServing() || call.isCancelled()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica cannot list that site's codes");
     }
-    SiteVersion version = SiteCalls.decode(wanted.getVersion());
     long heapBytes = Math.min(wanted.getHeapBytes(), Runtime.getRuntime().maxMemory() / 8);
-    if (heapBytes != lastHeapBytes || !reuse.covers(version)) {
-      last = list(version, heapBytes);
-      lastHeapBytes = heapBytes;
-      reuse = TotalsReuse.ofNew(last);
-    }
-    return last.toBuilder().setReuseMillis(reuse.end().left().toMillis()).build();
+    return listings.at(
+        SiteCalls.decode(wanted.getVersion()), heapBytes, Deadline.after(MOST_WAIT_FOR_LIST));
   }
 
   private Totals list(SiteVersion version, long heapBytes) {

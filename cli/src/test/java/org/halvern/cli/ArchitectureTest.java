@@ -137,7 +137,7 @@ class ArchitectureTest {
     String ofQueries =
         "Asker|Merger|SiteQueries|DirectoryFollower|DirectoryBuilder|VocabularyStore";
     String pacedOrUrgent = "StagedLoads|Maintenance|Store";
-    String ofAStart = "Checkpoint|KeyLocator|OldSpellings";
+    String ofAStart = "Checkpoint|OldSpellings";
     String notYetPaced = "CodeCensus|LetterCases|VocabularyBuilder|Links";
     String allowed =
         String.join("|", owners, mostlyWaiting, ofQueries, pacedOrUrgent, ofAStart, notYetPaced);

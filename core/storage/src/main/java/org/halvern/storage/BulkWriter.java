@@ -247,6 +247,7 @@ public final class BulkWriter implements AutoCloseable {
     written.put(segment, chunk);
     plainEvents.addAndGet(MemoryLimit.inPlainEvents(segment));
     settleWithin(segment);
+    earlierChunks.tidy();
     IdJoin.join(
         segment,
         earlier,
@@ -256,7 +257,7 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Rows with one id have one key, and so are neighbours in the index. */
   private void settleWithin(Segment segment) {
-    KeyIndex.Scan scan = segment.idIndex.new Scan(0);
+    KeyIndex.Scan scan = segment.idIndex.new Scan();
     for (int count = scan.next(); count > 0; count = scan.next()) {
       long[] entries = scan.entries();
       for (int first = 0, end = 1; first < count; first = end++) {

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.EventId;
+import org.halvern.storage.ids.IdGroup;
 import org.halvern.storage.ids.IdLookup;
 import org.halvern.storage.segment.Segment;
-import org.halvern.storage.state.StoreHead;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +47,7 @@ final class IdGroupsTest {
         lookup.forEachWith(new EventId("new" + i).key, asked::add);
       }
     }
-    assertThat(asked).hasSizeLessThan(100);
+    assertThat(asked).isEmpty();
     assertThat(store.apply(store.head().state().stamp() + 1, events(0, EVENTS, 1)))
         .isEqualTo(new BatchOutcome.Applied(0));
   }
@@ -75,18 +75,26 @@ final class IdGroupsTest {
   }
 
   @Test
-  void aLookupOutlivesTheGroupsThatCompactionEmptied() {
-    try (StoreHead.Pin pin = store.head().pin();
-        var lookup = new IdLookup(pin.state.segmentFiles())) {
-      pin.state.segmentFiles().forEach(segment -> segment.place.group().noteGone(segment.rows));
-      store.maintenance().groupIds();
+  void manySmallLoadsLeaveFewGroupsAndALookupOutlivesTheirMerging() {
+    Fixtures.load(store, 2, bulk("first", events(EVENTS, EVENTS + 5, 1)));
+    store.maintenance().groupIds();
+    List<Segment> before = store.head().state().segmentFiles();
+    IdGroup first = before.getLast().place.group();
+    try (var lookup = new IdLookup(before)) {
+      for (int load = 1; load < 40; load++) {
+        int from = EVENTS + 5 * load;
+        Fixtures.load(store, 2 + load, bulk("load" + load, events(from, from + 5, 1)));
+        store.maintenance().groupIds();
+      }
       List<Segment> asked = new ArrayList<>();
-      lookup.forEachWith(new EventId("e0").key, asked::add);
-      assertThat(asked).contains(pin.state.segmentFiles().getFirst());
+      lookup.forEachWith(new EventId("e" + EVENTS).key, asked::add);
+      assertThat(asked).containsExactly(before.getLast());
     }
-    assertThat(store.head().state().segmentFiles()).allMatch(Segment::isGrouped);
-    assertThat(store.apply(store.head().state().stamp() + 1, events(0, EVENTS, 1)))
-        .isEqualTo(new BatchOutcome.Applied(0));
+    assertThat(
+            store.head().state().segmentFiles().stream().map(one -> one.place.group()).distinct())
+        .hasSizeLessThan(7)
+        .doesNotContain(first);
+    assertThat(store.apply(50, events(0, EVENTS + 200, 1))).isEqualTo(new BatchOutcome.Applied(0));
   }
 
   @Test

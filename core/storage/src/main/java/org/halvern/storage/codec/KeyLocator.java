@@ -1,201 +1,235 @@
 package org.halvern.storage.codec;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
+import org.halvern.model.Background;
 
 /**
- * Tells which of up to 63 {@link KeyIndex}es, its <i>members</i>, may have a key, for about one
- * cache miss. It never omits a member that has the key. One thread may add members while any number
- * ask about those added before.
+ * Tells which of some {@link KeyIndex}es, its <i>members</i>, have a key, without reading the disk.
+ * It is exact and immutable, and takes about 20 bits a key for members of 4 million.
  *
- * <p>It is a hash table off the heap, with linear probing by word. An entry is 16 bits: the key's
- * lowest ten, and the member's number from 1. Words are in the order of keys, so sorted keys sweep
- * the memory once.
+ * <p>The keys are sorted and stored as by Elias and Fano. A key's top bits choose a slot, of which
+ * there are about as many as keys, and 64 slots make a block.
+ *
+ * <pre>
+ * block = (a one for each key of the slot, and a zero)* (restOfKey member)*
+ * </pre>
  */
 public final class KeyLocator implements AutoCloseable {
-  public static final int MAX_MEMBERS = 63;
-  public static final long MAX_KEYS = 1L << 28;
+  public static final int MAX_MEMBERS = 1 << 10;
+  public static final long MAX_KEYS = 1L << 29;
 
-  private static final int MEMBER_BITS = 6;
-  private static final int ENTRY_BITS = 16;
-  private static final double KEYS_PER_WORD = 3.2;
-  private static final long EACH_ENTRY = 0x0001_0001_0001_0001L;
-  private static final long TOP_BITS = EACH_ENTRY << (ENTRY_BITS - 1);
-  private static final long TAG_BITS = 0xFFC0_FFC0_FFC0_FFC0L;
+  private static final int BLOCK_SHIFT = 6;
+  private static final int SLOTS = 1 << BLOCK_SHIFT;
 
-  private final OffHeap words;
-  private final int wordCount;
-  private final long capacity;
-  private long keys;
-  private int members;
+  /** So many blocks are sorted at once, within the processor's cache. */
+  private static final int BLOCKS_PER_STEP = 256;
 
-  @SuppressWarnings("UnusedVariable") // Without a use, the compiler would drop the loads.
-  private long touched;
+  /** One thread writes a stretch of blocks. A gap after it keeps two from sharing a word. */
+  private static final int STRETCH_SHIFT = 12;
 
-  public KeyLocator(long capacity) {
-    this.capacity = capacity;
-    wordCount = (int) (capacity / KEYS_PER_WORD) + 2;
-    words = OffHeap.shared((long) wordCount * Long.BYTES);
-  }
+  private static final int GAP_BITS = 3 * Long.SIZE;
+  private static final int BITS_PER_READ = 56;
+  private static final long READ_MASK = Bitsets.lowMask(BITS_PER_READ);
 
-  public long capacity() {
-    return capacity;
-  }
+  private final int lackingBits;
+  private final int restBits;
+  private final int memberBits;
+  private final int entryBits;
+  private final int blocks;
 
-  /** How many of the indexes, from the first on, there is room for. */
-  public int roomFor(List<KeyIndex> indexes) {
-    int count = 0;
-    for (long total = keys; count < Math.min(indexes.size(), MAX_MEMBERS - members); count++) {
-      total += indexes.get(count).size();
-      if (total > capacity) {
-        break;
-      }
-    }
-    return count;
-  }
+  /** For each block the keys before it, then the number of keys, and then the blocks. */
+  private final OffHeap memory;
 
   /**
-   * Adds members with consecutive numbers, and returns the first of those.
-   *
-   * @param threads how many may share the work, each with a range of keys and of words
+   * @param members all lack as many bits
+   * @param betweenSteps is called often, on many threads, and may throw
    */
-  public int addAll(List<KeyIndex> indexes, int threads) {
-    if (roomFor(indexes) < indexes.size()) {
-      throw new IllegalArgumentException("the locator is full");
+  public KeyLocator(List<KeyIndex> members, Runnable betweenSteps) {
+    long keys = members.stream().mapToLong(KeyIndex::size).sum();
+    if (members.size() > MAX_MEMBERS
+        || keys > MAX_KEYS
+        || members.stream().map(KeyIndex::lackingBits).distinct().count() != 1) {
+      throw new IllegalArgumentException("these indexes cannot share a locator");
     }
-    int first = members + 1;
-    members += indexes.size();
-    keys += indexes.stream().mapToLong(KeyIndex::size).sum();
-    long allKeys = 1L << KeyIndex.KEY_BITS;
-    List<LongArrayList> overflows =
-        IntStream.range(0, threads)
-            .parallel()
-            .mapToObj(
-                i -> addRange(indexes, first, allKeys * i / threads, allKeys * (i + 1) / threads))
-            .toList();
-    for (LongArrayList overflow : overflows) {
-      for (long entry : overflow.toArray()) {
-        long key = KeyIndex.keyOf(entry);
-        int at = homeOf(key);
-        while (!tryAdd(key, KeyIndex.rowOf(entry), at)) {
-          at = after(at);
-        }
-      }
-    }
-    return first;
-  }
-
-  /** Returns the keys, each above its member, that find no room in the range's own words. */
-  private LongArrayList addRange(
-      List<KeyIndex> indexes, int firstMember, long fromKey, long untilKey) {
-    record Cursor(KeyIndex.Scan scan, int member, long reached) {}
-    LongArrayList overflow = new LongArrayList();
-    // The scans advance side by side, so the words that they fill stay in the processor's cache.
-    var cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::reached));
-    for (int i = 0; i < indexes.size(); i++) {
-      cursors.add(new Cursor(indexes.get(i).new Scan(fromKey), firstMember + i, 0));
-    }
-    for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
-      int count = cursor.scan.next();
-      long[] entries = cursor.scan.entries();
-      touched += touchAll(entries, count);
-      addBatch(entries, count, cursor.member, fromKey, untilKey, overflow);
-      if (count > 0 && KeyIndex.keyOf(entries[count - 1]) < untilKey) {
-        cursors.add(new Cursor(cursor.scan, cursor.member, entries[count - 1]));
-      }
-    }
-    return overflow;
-  }
-
-  /** The probing loop is here, since a loop in a method called for each key warms up slowly. */
-  private void addBatch(
-      long[] entries, int count, int member, long fromKey, long untilKey, LongArrayList overflow) {
-    int untilWord = homeOf(untilKey - 1);
-    for (int i = 0; i < count; i++) {
-      long key = KeyIndex.keyOf(entries[i]);
-      if (key >= fromKey && key < untilKey) {
-        int at = homeOf(key);
-        while (at < untilWord && !tryAdd(key, member, at)) {
-          at++;
-        }
-        if (at == untilWord) {
-          overflow.add(KeyIndex.entry(key, member));
-        }
-      }
+    int slotBits = Math.max(BLOCK_SHIFT, Bitsets.widthOf(keys / 2));
+    lackingBits = members.getFirst().lackingBits();
+    restBits = KeyIndex.KEY_BITS - lackingBits - slotBits;
+    memberBits = Bitsets.widthOf(members.size() - 1L);
+    entryBits = restBits + memberBits;
+    blocks = 1 << (slotBits - BLOCK_SHIFT);
+    memory = OffHeap.shared((startOf(blocks, (int) keys) + GAP_BITS) / Byte.SIZE);
+    memory.setIntAt(blocks * Integer.BYTES, (int) keys);
+    try {
+      fill(members, betweenSteps);
+    } catch (RuntimeException | Error e) {
+      memory.close();
+      throw e;
     }
   }
 
-  /** Returns whether the word has the entry afterwards. */
-  private boolean tryAdd(long key, int member, int at) {
-    long entry = tagOf(key) | member;
-    long word = words.getLong(at);
-    if (zeroEntries(word ^ (entry * EACH_ENTRY)) != 0) {
-      return true;
-    }
-    if (isFull(word)) {
-      return false;
-    }
-    int usedBits = (Bitsets.widthOf(word) + ENTRY_BITS - 1) & -ENTRY_BITS;
-    words.setLong(at, word | entry << usedBits);
-    return true;
+  /** Half of the cores, since a store that has just opened replays its log meanwhile. */
+  private void fill(List<KeyIndex> members, Runnable betweenSteps) {
+    int stretches = Math.ceilDiv(blocks, 1 << STRETCH_SHIFT);
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, stretches);
+    Background.current()
+        .forEach(
+            "locate-ids",
+            threads,
+            thread -> {
+              int first = stretches * thread / threads;
+              var filler = new Filler(members, first << STRETCH_SHIFT);
+              for (int stretch = first; stretch < stretches * (thread + 1) / threads; stretch++) {
+                filler.writeStretch(stretch << STRETCH_SHIFT, betweenSteps);
+              }
+            });
   }
 
-  /** A bit for each member that may have the key, at the member's number. */
-  public long membersWith(long key) {
-    long tags = tagOf(key) * EACH_ENTRY;
-    long found = 0;
-    for (int at = homeOf(key); ; at = after(at)) {
-      long word = words.getLong(at);
-      for (long same = zeroEntries((word ^ tags) & TAG_BITS); same != 0; same &= same - 1) {
-        // A shift uses only the lowest six bits of its distance, which are the member.
-        found |= 1L << (word >>> (Long.numberOfTrailingZeros(same) & -ENTRY_BITS));
-      }
-      if (!isFull(word)) {
-        return found & ~1L;
+  /** As {@link KeyIndex#lackingBits}. */
+  public int lackingBits() {
+    return lackingBits;
+  }
+
+  /** Passes on, once each, the places of the members that have the key. */
+  public void forEachMemberWith(long wholeKey, IntConsumer action) {
+    int slot = slotOf(wholeKey);
+    int block = slot >>> BLOCK_SHIFT;
+    int before = memory.getInt(block);
+    long start = startOf(block, before);
+    long entries = start + SLOTS + memory.getInt(block + 1) - before;
+    long rest = (wholeKey >>> lackingBits) & Bitsets.lowMask(restBits);
+    long last = -1;
+    for (long one = afterZeros(start, slot % SLOTS); memory.field(one, 1) != 0; one++) {
+      long entry =
+          memory.field(
+              entries + (one - start - slot % SLOTS) * entryBits, Bitsets.lowMask(entryBits));
+      if (entry >>> memberBits == rest && entry != last) {
+        last = entry;
+        action.accept((int) (entry & Bitsets.lowMask(memberBits)));
       }
     }
   }
 
   /** Like {@link KeyIndex#touch}. */
-  public long touch(long key) {
-    return words.getLong(homeOf(key));
+  public long touch(long wholeKey) {
+    int slot = slotOf(wholeKey);
+    int block = slot >>> BLOCK_SHIFT;
+    int before = memory.getInt(block);
+    long count = memory.getInt(block + 1) - (long) before;
+    long start = startOf(block, before);
+    long likelyEntry = start + SLOTS + count + count * (slot % SLOTS) / SLOTS * entryBits;
+    return memory.field(start, 1) + memory.field(likelyEntry, 1);
   }
 
-  /** Touches the keys of some entries of a {@link KeyIndex}. */
-  public long touchAll(long[] entries, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += touch(KeyIndex.keyOf(entries[i]));
+  private int slotOf(long wholeKey) {
+    return (int) (wholeKey >>> (lackingBits + restBits));
+  }
+
+  /** In bits. */
+  private long startOf(int block, int keysBefore) {
+    return (blocks / 2 + 1L) * Long.SIZE
+        + keysBefore * (entryBits + 1L)
+        + (long) block * SLOTS
+        + (long) (block >>> STRETCH_SHIFT) * GAP_BITS;
+  }
+
+  private long afterZeros(long from, int count) {
+    long at = from;
+    for (int left = count; left > 0; at += BITS_PER_READ) {
+      long zeros = memory.field(at, READ_MASK) ^ READ_MASK;
+      if (Long.bitCount(zeros) >= left) {
+        return at + Long.numberOfTrailingZeros(Long.expand(1L << (left - 1), zeros)) + 1;
+      }
+      left -= Long.bitCount(zeros);
     }
-    return sum;
-  }
-
-  /** The top bit of each entry that is zero. */
-  private static long zeroEntries(long word) {
-    return ~(((word & ~TOP_BITS) + ~TOP_BITS) | word) & TOP_BITS;
-  }
-
-  private static boolean isFull(long word) {
-    return word >>> (Long.SIZE - ENTRY_BITS) != 0;
-  }
-
-  private static long tagOf(long key) {
-    return (key << MEMBER_BITS) & 0xFFFF;
-  }
-
-  private int homeOf(long key) {
-    return (int) Math.unsignedMultiplyHigh(key << (Long.SIZE - KeyIndex.KEY_BITS), wordCount);
-  }
-
-  private int after(int word) {
-    return word + 1 == wordCount ? 0 : word + 1;
+    return from;
   }
 
   @Override
   public void close() {
-    words.close();
+    memory.close();
+  }
+
+  /** Writes stretches that follow each other. */
+  private final class Filler {
+    private final List<KeyIndex.Cursor> cursors;
+    private final LongArrayList keys = new LongArrayList();
+    private final int[] memberEnds;
+    private final int stepBlocks = Math.min(blocks, BLOCKS_PER_STEP);
+
+    /** Each slot's first entry, once they are sorted, and then their number. */
+    private final int[] slotStarts = new int[stepBlocks * SLOTS + 1];
+
+    private long[] entries = new long[0];
+    private int written;
+    private int nextWord;
+
+    Filler(List<KeyIndex> members, int firstBlock) {
+      cursors = members.stream().map(index -> index.new Cursor(firstKeyOf(firstBlock))).toList();
+      memberEnds = new int[members.size()];
+      written = cursors.stream().mapToInt(KeyIndex.Cursor::passed).sum();
+    }
+
+    void writeStretch(int firstBlock, Runnable betweenSteps) {
+      long start = startOf(firstBlock, written);
+      nextWord = (int) (start / Long.SIZE);
+      var out = new BitPacker(word -> memory.setLong(nextWord++, word));
+      out.add(0, (int) (start % Long.SIZE));
+      int end = Math.min(blocks, firstBlock + (1 << STRETCH_SHIFT));
+      for (int step = firstBlock; step < end; step += stepBlocks) {
+        betweenSteps.run();
+        sortBelow(firstKeyOf(step + stepBlocks));
+        for (int block = 0; block < stepBlocks; block++) {
+          memory.setIntAt((step + block) * Integer.BYTES, written + slotStarts[block * SLOTS]);
+          writeBlock(block * SLOTS, out);
+        }
+        written += keys.size();
+      }
+      out.finish();
+    }
+
+    /** By slot, and within one by member. */
+    private void sortBelow(long untilKey) {
+      keys.elementsCount = 0;
+      for (int member = 0; member < memberEnds.length; member++) {
+        cursors.get(member).addBelow(untilKey, keys);
+        memberEnds[member] = keys.size();
+      }
+      entries = keys.size() <= entries.length ? entries : new long[keys.buffer.length];
+      int slotMask = stepBlocks * SLOTS - 1;
+      Arrays.fill(slotStarts, 0);
+      // A slot is counted one place up, where its end is left as the next one's start.
+      for (int at = 0; at < keys.size(); at++) {
+        slotStarts[((int) (keys.buffer[at] >>> restBits) & slotMask) + 1]++;
+      }
+      CountingSort.countsToStarts(slotStarts);
+      long restMask = Bitsets.lowMask(restBits);
+      for (int member = 0, at = 0; member < memberEnds.length; member++) {
+        for (; at < memberEnds[member]; at++) {
+          long key = keys.buffer[at];
+          entries[slotStarts[((int) (key >>> restBits) & slotMask) + 1]++] =
+              (key & restMask) << memberBits | member;
+        }
+      }
+    }
+
+    private void writeBlock(int firstSlot, BitPacker out) {
+      for (int slot = firstSlot; slot < firstSlot + SLOTS; slot++) {
+        int ones = slotStarts[slot + 1] - slotStarts[slot];
+        for (; ones > BITS_PER_READ; ones -= BITS_PER_READ) {
+          out.add(READ_MASK, BITS_PER_READ);
+        }
+        out.add(Bitsets.lowMask(ones), ones + 1);
+      }
+      for (int at = slotStarts[firstSlot]; at < slotStarts[firstSlot + SLOTS]; at++) {
+        out.add(entries[at], entryBits);
+      }
+    }
+
+    private long firstKeyOf(int block) {
+      return (long) block << (BLOCK_SHIFT + restBits);
+    }
   }
 }

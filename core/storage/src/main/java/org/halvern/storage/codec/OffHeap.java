@@ -62,6 +62,10 @@ public final class OffHeap implements AutoCloseable {
     region.setLongAt(index * Long.BYTES, value);
   }
 
+  long field(long bitOffset, long mask) {
+    return region.field(bitOffset, mask);
+  }
+
   public long longAt(int offset) {
     return region.longAt(offset);
   }

@@ -20,12 +20,22 @@ final class PagedSection implements BitFields {
 
   private final CheckedFile file;
   private final long start;
-  private final @Nullable Page[] kept = new Page[PAGES_KEPT];
+  private final @Nullable Page[] kept;
 
   /** The start is a multiple of eight, so that no word lies in two pages. */
   PagedSection(CheckedFile file, long start) {
+    this(file, start, PAGES_KEPT);
+  }
+
+  private PagedSection(CheckedFile file, long start, int pagesKept) {
     this.file = file;
     this.start = start;
+    kept = new Page[pagesKept];
+  }
+
+  /** The same section, for a reader in order whose pages no other may push out. */
+  PagedSection forOnePass() {
+    return new PagedSection(file, start, 2);
   }
 
   @Override
@@ -41,10 +51,10 @@ final class PagedSection implements BitFields {
 
   private long wordAt(long at) {
     int number = (int) (at >>> CheckedFile.PAGE_SHIFT);
-    Page page = kept[number & (PAGES_KEPT - 1)];
+    Page page = kept[number & (kept.length - 1)];
     if (page == null || page.number != number) {
       page = new Page(number, file.page(number));
-      kept[number & (PAGES_KEPT - 1)] = page;
+      kept[number & (kept.length - 1)] = page;
     }
     return (long) WORDS.get(page.bytes, (int) at & (CheckedFile.PAGE_BYTES - 1));
   }

@@ -32,7 +32,6 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
-  private static final Duration KEEP_ROOM_FOR_LOADS = Duration.ofMinutes(2);
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(20);
 
   /** The spare half is for the log, and for other nodes that share the disk. */
@@ -73,7 +72,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     background = options.background();
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     if (options.background()) {
-      repeat(this::groupIds, Duration.ZERO);
+      repeat(this::groupNewIds, Duration.ZERO);
       repeat(this::flush, TICK);
       repeat(this::verifyTouchedFiles, TICK);
       repeat(options.merges().paced(this::compactAsNeeded), TICK);
@@ -146,9 +145,13 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   }
 
   public void groupIds() {
+    groupNewIds();
+    idGroups.tidy();
+  }
+
+  private void groupNewIds() {
     try (StoreHead.Pin pin = head.pin()) {
-      boolean growing = since(lastBulkNanos).compareTo(KEEP_ROOM_FOR_LOADS) < 0;
-      idGroups.tend(pin.state.segmentFiles(), growing);
+      idGroups.cover(pin.state.segmentFiles());
     }
   }
 
@@ -165,7 +168,9 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   }
 
   private void compactAsNeeded() {
+    idGroups.tidy();
     while (compactOnce(since(lastBulkNanos))) {
+      idGroups.tidy();
       LOG.debug("compacted to {} segments", head.state().segments().size());
     }
     Retention retention = head.retention();

@@ -1,11 +1,12 @@
 package org.halvern.storage.ids;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.halvern.storage.codec.KeyIndex;
+import java.util.Objects;
 import org.halvern.storage.codec.KeyLocator;
 import org.halvern.storage.segment.ReferenceCount;
 import org.halvern.storage.segment.Segment;
+import org.jspecify.annotations.Nullable;
 
 /** Segments that share a locator of their ids. Its memory is freed by its last user. */
 public final class IdGroup {
@@ -14,46 +15,45 @@ public final class IdGroup {
 
   final KeyLocator locator;
   private final ReferenceCount users = new ReferenceCount();
-  private final AtomicLong goneRows = new AtomicLong();
-  private long addedRows;
-  private volatile boolean retired;
+  private final @Nullable Segment[] members;
+  private final long rows;
+  private long goneRows;
 
-  IdGroup(long capacity) {
-    locator = new KeyLocator(capacity);
+  /** The caller keeps the segments open until it has had them {@link #enter}. */
+  IdGroup(List<Segment> segments, Runnable betweenSteps) {
+    locator =
+        new KeyLocator(segments.stream().map(segment -> segment.idIndex).toList(), betweenSteps);
+    members = segments.toArray(Segment[]::new);
+    rows = IdGroups.rowsOf(segments);
   }
 
-  /** Takes in as many of the segments as fit, from the first on, and says how many. */
-  int admit(List<Segment> segments, int threads) {
-    List<KeyIndex> indexes = segments.stream().map(segment -> segment.idIndex).toList();
-    int count = locator.roomFor(indexes);
-    int first = locator.addAll(indexes.subList(0, count), threads);
-    for (int i = 0; i < count; i++) {
-      addedRows += segments.get(i).rows;
-      segments.get(i).place = new Place(this, first + i);
+  synchronized void enter() {
+    for (int member = 0; member < members.length; member++) {
+      Objects.requireNonNull(members[member]).place = new Place(this, member);
     }
-    return count;
   }
 
   /** A member was closed. Its entries stay, and are ignored. */
-  public void noteGone(int rows) {
-    goneRows.addAndGet(rows);
+  public synchronized void noteGone(int member) {
+    goneRows += Objects.requireNonNull(members[member]).rows;
+    members[member] = null;
   }
 
-  long liveRows() {
-    return addedRows - goneRows.get();
+  /** With those that have gone. */
+  int size() {
+    return members.length;
   }
 
-  boolean isMostlyGone() {
-    return goneRows.get() > liveRows();
+  synchronized List<Segment> members() {
+    return Arrays.stream(members).filter(Objects::nonNull).toList();
   }
 
-  public boolean isRetired() {
-    return retired;
+  synchronized long liveRows() {
+    return rows - goneRows;
   }
 
-  void retire() {
-    retired = true;
-    release();
+  synchronized boolean isWasteful() {
+    return 3 * goneRows > rows;
   }
 
   /** Adds a user, unless the last one has already gone. */

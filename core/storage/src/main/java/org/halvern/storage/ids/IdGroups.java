@@ -1,96 +1,157 @@
 package org.halvern.storage.ids;
 
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.concurrent.CancellationException;
+import org.halvern.model.Background;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.codec.KeyLocator;
 import org.halvern.storage.segment.Segment;
 
 /**
- * Puts large segments in groups, so that an id costs one probe a group instead of one lookup a
- * segment. Groups are never on disk and only save time: a segment that is in none, for now or for
- * good, is asked directly. Readers use {@link IdLookup} and never wait for this class.
+ * Puts segments in groups, so that an id costs one probe a group instead of one lookup a segment.
+ * New segments get a group of their own, and groups of like size are merged, so their number is
+ * about the logarithm of the rows.
+ *
+ * <p>Groups are never on disk and only save time: a segment that is in none is asked directly.
+ * Readers use {@link IdLookup} and never wait for this class.
  */
 public final class IdGroups implements AutoCloseable {
-  /** A smaller share of a full segment is soon compacted, and would waste a place. */
-  private static final int SMALLEST_SHARE = 16;
+  /**
+   * A merge holds its keys twice, so beyond so many segments' worth it takes half of all at most.
+   */
+  private static final int SEGMENTS_ALWAYS_MERGED = 16;
 
-  private static final int ROWS_PER_SPARE_ROW = 8;
+  private record Sized(IdGroup group, long rows) {}
 
   private final int segmentRows;
   private final List<IdGroup> groups = new ArrayList<>();
-  private boolean tended;
+  private final Object covering = new Object();
+  private final Object merging = new Object();
   private volatile boolean closed;
 
   public IdGroups(StoreOptions options) {
     segmentRows = options.segmentRows();
   }
 
-  /** The large segments that are in no group. */
-  List<Segment> ungrouped(List<Segment> segments) {
-    return segments.stream().filter(segment -> isLarge(segment) && !segment.isGrouped()).toList();
+  static List<Segment> ungrouped(List<Segment> segments) {
+    return segments.stream().filter(segment -> !segment.isGrouped()).toList();
   }
 
-  /** Groups the segments, which the caller keeps open, with room for as much again. */
-  void coverForGrowth(List<Segment> segments) {
-    if (!ungrouped(segments).isEmpty()) {
-      cover(segments, rowsOf(segments), 1);
-    }
-  }
-
-  /**
-   * Keeps all of a store's segments, which the caller keeps open, in groups that waste little.
-   *
-   * @param growing whether bulk loads are expected, for which spare room is kept
-   */
-  public synchronized void tend(List<Segment> segments, boolean growing) {
-    long spareRows = rowsOf(segments) / ROWS_PER_SPARE_ROW;
-    retireIf(
-        group ->
-            group.isMostlyGone()
-                || (!growing && group.locator.capacity() - group.liveRows() > 2 * spareRows));
-    // A store that has just opened replays its log meanwhile, at a page of every segment an event.
-    int threads = tended ? 1 : Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-    tended = true;
-    cover(segments, spareRows, threads);
-  }
-
-  private synchronized void cover(List<Segment> segments, long spareRows, int threads) {
-    List<Segment> left = ungrouped(segments);
-    for (int next = 0; !closed && !left.isEmpty(); next++) {
-      if (next == groups.size()) {
-        groups.add(new IdGroup(capacityFor(left, spareRows)));
-      }
-      left = left.subList(groups.get(next).admit(left, threads), left.size());
-    }
-  }
-
-  private long capacityFor(List<Segment> segments, long spareRows) {
-    int members = Math.min(segments.size(), KeyLocator.MAX_MEMBERS);
-    long usableRows = (long) (KeyLocator.MAX_MEMBERS - members) * segmentRows;
-    long rows = rowsOf(segments.subList(0, members)) + Math.min(spareRows, usableRows);
-    return Math.min(rows, KeyLocator.MAX_KEYS);
-  }
-
-  private void retireIf(Predicate<IdGroup> test) {
-    groups.stream().filter(test).forEach(IdGroup::retire);
-    groups.removeIf(IdGroup::isRetired);
-  }
-
-  private boolean isLarge(Segment segment) {
-    return segment.rows >= segmentRows / SMALLEST_SHARE;
-  }
-
-  private static long rowsOf(List<Segment> segments) {
+  static long rowsOf(List<Segment> segments) {
     return segments.stream().mapToLong(segment -> segment.rows).sum();
   }
 
-  @Override
-  public void close() {
-    closed = true;
-    synchronized (this) {
-      retireIf(_ -> true);
+  /** Groups those of the segments that are in none. The caller keeps them open. */
+  public void cover(List<Segment> segments) {
+    long mostRows = mostRowsOfAGroup(rowsOf(segments));
+    synchronized (covering) {
+      for (Collection<Segment> alike :
+          Multimaps.index(ungrouped(segments), one -> one.idIndex.lackingBits()).asMap().values()) {
+        List<Segment> next = new ArrayList<>();
+        for (Segment segment : alike) {
+          if (!next.isEmpty()
+              && (next.size() == KeyLocator.MAX_MEMBERS
+                  || rowsOf(next) + segment.rows > mostRows)) {
+            group(next);
+            next.clear();
+          }
+          next.add(segment);
+        }
+        group(next);
+      }
     }
+  }
+
+  /** Merges groups, and drops what closed segments have left in them. No load waits for it. */
+  public void tidy() {
+    synchronized (merging) {
+      for (List<IdGroup> old = toMerge(); !old.isEmpty() && !closed; old = toMerge()) {
+        List<Segment> members =
+            old.stream()
+                .flatMap(group -> group.members().stream())
+                .filter(Segment::tryRetain)
+                .toList();
+        try {
+          if (!members.isEmpty()) {
+            group(members);
+          }
+        } finally {
+          members.forEach(Segment::release);
+        }
+        retire(old);
+      }
+    }
+  }
+
+  /** The most groups, from the smallest on, of which the largest has no more rows than the rest. */
+  private synchronized List<IdGroup> toMerge() {
+    List<Sized> all =
+        groups.stream()
+            .map(group -> new Sized(group, group.liveRows()))
+            .sorted(Comparator.comparingLong(Sized::rows))
+            .toList();
+    long mostRows = mostRowsOfAGroup(all.stream().mapToLong(Sized::rows).sum());
+    for (Collection<Sized> alike :
+        Multimaps.index(all, one -> one.group.locator.lackingBits()).asMap().values()) {
+      List<IdGroup> smallest = new ArrayList<>();
+      long rows = 0;
+      int members = 0;
+      int chosen = 0;
+      for (Sized next : alike) {
+        smallest.add(next.group);
+        rows += next.rows;
+        members += next.group.size();
+        if (2 * next.rows <= rows && rows <= mostRows && members <= KeyLocator.MAX_MEMBERS) {
+          chosen = smallest.size();
+        }
+      }
+      if (chosen > 0) {
+        return smallest.subList(0, chosen);
+      }
+    }
+    return groups.stream().filter(IdGroup::isWasteful).limit(1).toList();
+  }
+
+  private long mostRowsOfAGroup(long allRows) {
+    return Math.clamp(
+        allRows / 2, (long) SEGMENTS_ALWAYS_MERGED * segmentRows, KeyLocator.MAX_KEYS);
+  }
+
+  private void group(List<Segment> segments) {
+    try {
+      add(new IdGroup(segments, this::giveWayOrStop));
+    } catch (CancellationException _) {
+      // Nobody will ask any more.
+    }
+  }
+
+  private void giveWayOrStop() {
+    if (closed) {
+      throw new CancellationException();
+    }
+    Background.giveWay();
+  }
+
+  private synchronized void add(IdGroup group) {
+    if (closed) {
+      group.release();
+    } else {
+      groups.add(group);
+      group.enter();
+    }
+  }
+
+  private synchronized void retire(List<IdGroup> old) {
+    old.stream().filter(groups::remove).forEach(IdGroup::release);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    retire(List.copyOf(groups));
   }
 }

@@ -23,17 +23,16 @@ public final class IdJoin {
     if (stored.isEmpty()) {
       return;
     }
-    List<Segment> ungrouped = groups.ungrouped(stored);
-    long ungroupedRows = ungrouped.stream().mapToLong(segment -> segment.rows).sum();
-    if ((long) added.rows * ungrouped.size() * KEYS_PER_LOOKUP > ungroupedRows) {
-      groups.coverForGrowth(stored);
+    List<Segment> ungrouped = IdGroups.ungrouped(stored);
+    if ((long) added.rows * ungrouped.size() * KEYS_PER_LOOKUP > IdGroups.rowsOf(ungrouped)) {
+      groups.cover(stored);
     }
     try (var lookup = new IdLookup(stored)) {
       lookup.ungrouped().forEach(segment -> joinDirectly(added, segment, match));
       var candidates = new KeyCandidates(added, match);
-      KeyIndex.Scan scan = added.idIndex.new Scan(0);
+      KeyIndex.Scan scan = added.idIndex.new Scan();
       for (int count = scan.next(); count > 0; count = scan.next()) {
-        lookup.forEachGroupedWith(scan.entries(), count, candidates);
+        lookup.forEachGroupedWith(added.idIndex, scan.entries(), count, candidates);
         Background.giveWay();
       }
       candidates.flush();
@@ -46,13 +45,16 @@ public final class IdJoin {
     Segment smaller = swap ? stored : added;
     var matches = new KeyMatches(added, stored, match);
     KeyIndex larger = (swap ? added : stored).idIndex;
-    KeyIndex.Scan scan = smaller.idIndex.new Scan(0);
+    int readings = smaller.idIndex.readingsOfAKey(larger.lackingBits());
+    KeyIndex.Scan scan = smaller.idIndex.new Scan();
     for (int count = scan.next(); count > 0; count = scan.next()) {
       for (int i = 0; i < count; i++) {
         int row = KeyIndex.rowOf(scan.entries()[i]);
-        larger.find(
-            KeyIndex.keyOf(scan.entries()[i]),
-            other -> matches.add(swap ? other : row, swap ? row : other));
+        for (int reading = 0; reading < readings; reading++) {
+          larger.find(
+              KeyIndex.keyOf(scan.entries()[i]) + reading,
+              other -> matches.add(swap ? other : row, swap ? row : other));
+        }
       }
     }
     matches.flush();

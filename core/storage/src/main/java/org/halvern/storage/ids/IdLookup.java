@@ -2,6 +2,7 @@ package org.halvern.storage.ids;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.KeyLocator;
@@ -18,20 +19,22 @@ public final class IdLookup implements AutoCloseable {
 
   private static final class Members {
     final IdGroup group;
-    final @Nullable Segment[] byNumber = new Segment[KeyLocator.MAX_MEMBERS + 1];
+    final @Nullable Segment[] byNumber;
 
     Members(IdGroup group) {
       this.group = group;
+      byNumber = new Segment[group.size()];
     }
 
     void forEachWith(long entry, Candidate action) {
-      long numbers = group.locator.membersWith(KeyIndex.keyOf(entry));
-      for (; numbers != 0; numbers &= numbers - 1) {
-        Segment member = byNumber[Long.numberOfTrailingZeros(numbers)];
-        if (member != null) {
-          action.found(entry, member);
-        }
-      }
+      group.locator.forEachMemberWith(
+          KeyIndex.keyOf(entry),
+          number -> {
+            Segment member = byNumber[number];
+            if (member != null) {
+              action.found(entry, member);
+            }
+          });
     }
   }
 
@@ -45,6 +48,10 @@ public final class IdLookup implements AutoCloseable {
     for (Segment segment : segments) {
       IdGroup.Place place = segment.place;
       Members members = place == null ? null : retain(place.group());
+      if (place != null && members == null) {
+        place = Objects.requireNonNull(segment.place); // Its group has just been merged.
+        members = retain(place.group());
+      }
       if (place == null || members == null) {
         ungrouped.add(segment);
       } else {
@@ -59,7 +66,7 @@ public final class IdLookup implements AutoCloseable {
         return known;
       }
     }
-    if (group.isRetired() || !group.tryRetain()) {
+    if (!group.tryRetain()) {
       return null;
     }
     groups.add(new Members(group));
@@ -85,11 +92,16 @@ public final class IdLookup implements AutoCloseable {
   }
 
   /** Passes on the grouped segments that may have the keys of some entries of an index. */
-  void forEachGroupedWith(long[] entries, int count, Candidate action) {
+  void forEachGroupedWith(KeyIndex index, long[] entries, int count, Candidate action) {
     for (Members members : groups) {
-      touched += members.group.locator.touchAll(entries, count);
+      KeyLocator locator = members.group.locator;
       for (int i = 0; i < count; i++) {
-        members.forEachWith(entries[i], action);
+        touched += locator.touch(KeyIndex.keyOf(entries[i]));
+      }
+      for (int reading = 0; reading < index.readingsOfAKey(locator.lackingBits()); reading++) {
+        for (int i = 0; i < count; i++) {
+          members.forEachWith(entries[i] + KeyIndex.entry(reading, 0), action);
+        }
       }
     }
   }

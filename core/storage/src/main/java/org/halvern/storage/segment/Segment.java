@@ -212,8 +212,7 @@ public final class Segment extends RowSource {
   }
 
   public boolean isGrouped() {
-    IdGroup.Place current = place;
-    return current != null && !current.group().isRetired();
+    return place != null;
   }
 
   /** Adds a user, unless the last one has already gone. */
@@ -225,7 +224,7 @@ public final class Segment extends RowSource {
     if (users.remove()) {
       IdGroup.Place last = place;
       if (last != null) {
-        last.group().noteGone(rows);
+        last.group().noteGone(last.member());
       }
       rowTimes.close();
       file.close();

@@ -3,6 +3,8 @@ package org.halvern.storage.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -197,7 +200,7 @@ final class ColumnsTest {
   }
 
   @Test
-  void keysAreFoundAndTheirFilterPassesFewOthers() throws IOException {
+  void keysAreFound() throws IOException {
     long[] keys = random.longs(50_000, 0, 1L << KeyIndex.KEY_BITS).toArray();
     Arrays.fill(keys, 100, 9_000, keys[0]);
     KeyIndex index = indexOf(keys);
@@ -208,18 +211,36 @@ final class ColumnsTest {
           .isEqualTo(
               IntStream.range(0, keys.length).filter(i -> keys[i] == keys[row]).boxed().toList());
     }
-    for (int threads : new int[] {1, 7, 5000}) {
-      try (var filter = new KeyLocator(keys.length)) {
-        filter.addAll(List.of(index), threads);
-        assertThat(passing(filter, Arrays.stream(keys))).isEqualTo(keys.length);
-        assertThat(passing(filter, random.longs(100_000, 0, 1L << KeyIndex.KEY_BITS)))
-            .isLessThan(1_500);
-      }
-    }
   }
 
-  private static long passing(KeyLocator locator, LongStream keys) {
-    return keys.filter(key -> locator.membersWith(key) == 1L << 1).count();
+  @Test
+  void aLocatorNamesExactlyTheMembersThatHaveAKey() throws IOException {
+    for (int[] sizes : new int[][] {{1}, {3, 70}, {300_000, 1, 9_000, 300_000, 17}}) {
+      SetMultimap<Long, Integer> holders = LinkedHashMultimap.create();
+      List<KeyIndex> members = new ArrayList<>();
+      long shared = random.nextLong(1L << KeyIndex.KEY_BITS);
+      for (int size : sizes) {
+        long[] keys = random.longs(size, 0, 1L << KeyIndex.KEY_BITS).toArray();
+        Arrays.fill(keys, 0, Math.min(size / 2, 500), shared);
+        keys[size - 1] = members.size() % 2 == 0 ? (1L << KeyIndex.KEY_BITS) - 1 : 0;
+        Arrays.stream(keys).forEach(key -> holders.put(key, members.size()));
+        members.add(indexOf(keys));
+      }
+      try (var locator = new KeyLocator(members, () -> {})) {
+        LongPredicate isWrong =
+            key -> {
+              List<Integer> found = new ArrayList<>();
+              var _ = locator.touch(key);
+              locator.forEachMemberWith(key, found::add);
+              return !found.equals(List.copyOf(holders.get(key)));
+            };
+        assertThat(
+                holders.keySet().stream()
+                    .flatMapToLong(key -> LongStream.of(key, key ^ 1, key ^ 1L << 30))
+                    .filter(isWrong))
+            .isEmpty();
+      }
+    }
   }
 
   private KeyIndex indexOf(long[] keys) throws IOException {

@@ -16,6 +16,18 @@ AND NOT discharged BEFORE IT`,
     query: `"ADT:discharge" THEN WITHIN 30 DAYS "ADT:admission"`,
   },
   {
+    title: "Readmitted elsewhere",
+    query: `"ADT:discharge" AND "ADT:admission" WITHIN 30 DAYS AFTER IT ELSEWHERE`,
+  },
+  {
+    title: "Kidney injury",
+    query: `DEFINE cr = "LOINC:2160-0" CONVERTING "umol/L" TO "mg/dL" TIMES 0.0113;
+
+cr AND ANY OF (
+  ITS VALUE >= 1.5 TIMES cr WITHIN 7 DAYS BEFORE IT AT THE SAME SITE,
+  ITS VALUE >= 0.3 "mg/dL" ABOVE cr WITHIN 48 HOURS BEFORE IT AT THE SAME SITE)`,
+  },
+  {
     title: "Diabetes, never on metformin",
     query: `DEFINE diabetes  = "ICD10CM:E11*";  -- a final star matches any ending
 DEFINE metformin = "RXNORM:6809";

@@ -94,7 +94,8 @@ final class PairedSelection implements Timelines.Selection {
     for (int first = 0, size = Long.SIZE; first < holders.length; ) {
       int[] patients = Arrays.copyOfRange(holders, first, Math.min(holders.length, first + size));
       Pass pass = new Pass(new Timelines.Batch(patients, EVERY_LANE));
-      pass.forEachKey(byDay, key -> Bits.set(bits, patients[Keys.lane(key)]));
+      pass.forEachKey(
+          byDay, /* oneIsEnough= */ true, key -> Bits.set(bits, patients[Keys.lane(key)]));
       first += size;
       size = Math.clamp((long) size * USUAL_EVENTS / (1 + pass.rowsRead()), 1, EVERY_LANE.length);
     }
@@ -103,7 +104,7 @@ final class PairedSelection implements Timelines.Selection {
   @Override
   public void read(Timelines.Batch batch, Timelines.Extent extent, int limit, LongArrayList keys) {
     var found = new DerivedSelection.Instants(keys, limit);
-    new Pass(batch).forEachKey(byDate, found::add);
+    new Pass(batch).forEachKey(byDate, /* oneIsEnough= */ false, found::add);
     found.sort();
   }
 
@@ -141,7 +142,7 @@ final class PairedSelection implements Timelines.Selection {
       return read.values().stream().mapToLong(rows -> rows.keys.size()).sum();
     }
 
-    void forEachKey(boolean ofDates, LongConsumer keys) {
+    void forEachKey(boolean ofDates, boolean oneIsEnough, LongConsumer keys) {
       for (Part part : parts) {
         if (part.tests.size() != 1 || ofDates != byDay) {
           forEachEvent(
@@ -152,11 +153,13 @@ final class PairedSelection implements Timelines.Selection {
         ValueRows own =
             rowsOf(List.of(new Input(part.events, part.tests.getFirst().conversions())));
         Judge judge = judgeOf(part.tests.getFirst().guard());
-        for (int row = 0; row < own.keys.size(); row++) {
+        for (int row = 0, settled = -1; row < own.keys.size(); row++) {
+          long key = own.keys.buffer[row];
           long visit = readsVisits ? own.visits.buffer[row] : 0;
-          if (judge.passes(
-              own.keys.buffer[row], visit, own.stored.buffer[row], own.scalings.get(row))) {
-            keys.accept(own.keys.buffer[row]);
+          if (Keys.lane(key) != settled
+              && judge.passes(key, visit, own.stored.buffer[row], own.scalings.get(row))) {
+            keys.accept(key);
+            settled = oneIsEnough ? Keys.lane(key) : settled;
           }
         }
       }

@@ -1,8 +1,8 @@
 package org.halvern.match.site;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import org.halvern.model.Keys;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Guard;
@@ -41,6 +41,9 @@ final class Partners {
   private @Nullable Scaling lastScaling;
   private boolean isLastInUnit;
 
+  /** Where the window of the last event began. */
+  private int cursor;
+
   Partners(Guard.Changed guard, ValueRows rows, int lanes) {
     this.guard = guard;
     this.rows = rows;
@@ -52,20 +55,22 @@ final class Partners {
     constant = isRatio ? 0 : -change.amount();
 
     firsts = new int[lanes + 1];
-    IntArrayList usable = new IntArrayList(rows.keys.size());
+    int[] usable = new int[rows.keys.size()];
+    int count = 0;
     for (int row : rows.inTimeOrder()) {
       if (canPair(rows.stored.buffer[row], rows.scalings.get(row), visitOf(row))) {
-        usable.add(row);
+        usable[count++] = row;
         firsts[Keys.lane(rows.keys.buffer[row]) + 1]++;
       }
     }
     for (int lane = 0; lane < lanes; lane++) {
       firsts[lane + 1] += firsts[lane];
     }
+    usable = Arrays.copyOf(usable, count);
     order =
         guard.sameVisit() || comparison == Comparison.EQUAL
-            ? IndirectSort.mergesort(usable.toArray(), this::compare)
-            : usable.toArray();
+            ? IndirectSort.mergesort(usable, this::compare)
+            : usable;
   }
 
   /** Whether an event with this key, visit and value has a partner. */
@@ -75,7 +80,7 @@ final class Partners {
     }
     int end = firsts[Keys.lane(key) + 1];
     int from =
-        firstFrom(firsts[Keys.lane(key)], end, key + guard.offsets().min(), visit, value, scaling);
+        seek(firsts[Keys.lane(key)], end, key + guard.offsets().min(), visit, value, scaling);
     long beyond = key + guard.offsets().max() + 1;
     for (int at = from; at < end && isBefore(order[at], beyond, visit, value, scaling); at++) {
       if (at - from == FEW) {
@@ -109,6 +114,23 @@ final class Partners {
       sign = (int) Math.signum(ofOther) * rows.compare(one, other);
     }
     return sign != 0 ? sign : Long.compare(keys[one], keys[other]);
+  }
+
+  /**
+   * As {@link #firstFrom}. Events mostly come in order, so it is mostly at the cursor or next to
+   * it.
+   */
+  private int seek(int from, int to, long key, long visit, double value, Scaling scaling) {
+    int at = Math.clamp(cursor, from, to);
+    if (at > from && !isBefore(order[at - 1], key, visit, value, scaling)) {
+      at = firstFrom(from, at, key, visit, value, scaling);
+    } else {
+      for (int steps = 0; at < to && isBefore(order[at], key, visit, value, scaling); steps++) {
+        at = steps < FEW ? at + 1 : firstFrom(at, to, key, visit, value, scaling);
+      }
+    }
+    cursor = at;
+    return at;
   }
 
   /** The first of some places of a lane that is not {@link #isBefore before} the key. */

@@ -45,6 +45,9 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = "Times a cluster on this machine against DuckDB, on the same data and queries.")
 public final class CompareCommand extends HalvernCommand {
+  /** DuckDB compiles nothing, and is warm once it has read its tables. */
+  private static final int DEFINITIONS_TO_FILL_CACHE = 30;
+
   @Mixin private final WorkloadOptions options = new WorkloadOptions();
 
   @Option(
@@ -177,7 +180,7 @@ public final class CompareCommand extends HalvernCommand {
     require(
         target.manifest().runs().isEmpty(),
         "bench has written to this cluster, so it no longer holds just the files; compare first");
-    List<Shape> untimed = options.warmUpShapes();
+    List<Shape> untimed = options.warmUpShapes().stream().limit(DEFINITIONS_TO_FILL_CACHE).toList();
     Stream.concat(untimed.stream(), queries.stream().map(Workload.Item::shape))
         .forEach(shape -> Circe.scriptOf(scripts, shape));
     try (Pool pool = new Pool(memoryGiB, spillGiB)) {

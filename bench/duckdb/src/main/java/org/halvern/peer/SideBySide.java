@@ -62,7 +62,11 @@ record SideBySide(
     for (QueryClass kind : QueryClass.values()) {
       figures(kind::equals).print(out, kind.label(), "");
     }
-    figures(_ -> true).print(out, "all", "");
+    Figures all = figures(_ -> true);
+    all.print(out, "all", "");
+    out.printf("p90: DuckDB %s ms, Halvern %s ms%n", all.theirs.format(90), all.ours.format(90));
+    out.printf(
+        "Slowest: DuckDB %s ms, Halvern %s ms%n", all.theirs.format(100), all.ours.format(100));
     out.printf(
         Locale.ROOT,
         "%nHalvern's CPU includes the %.2f cores that its nodes use when idle.%n",
@@ -88,7 +92,7 @@ record SideBySide(
         finished(_ -> true).size(),
         differing().size(),
         figures(QueryClass.EVERYDAY::equals).ratios("everyday"),
-        figures(_ -> true).ratios("all"));
+        all.ratios("all"));
   }
 
   private record Figures(

@@ -33,7 +33,6 @@ import picocli.CommandLine.Option;
 
 /** What every benchmark is told: the cluster, the synthetic data in it, and the queries to ask. */
 public final class WorkloadOptions {
-  private static final int WARM_UP_DEFINITIONS = 30;
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
@@ -81,6 +80,13 @@ public final class WorkloadOptions {
           "Untimed queries first, of every shape at least once (default: ${DEFAULT-VALUE}).")
   private int warmUpSeconds = 30;
 
+  @Option(
+      names = "--warm-up-definitions",
+      paramLabel = "N",
+      description =
+          "With OMOP: how many the warm-up asks, none of them kept back (default: ${DEFAULT-VALUE}).")
+  private int warmUpDefinitions = 30;
+
   /** The cluster under test; its client is to be closed. */
   public Target target() throws IOException {
     Path folder = cluster.directory().root();
@@ -124,7 +130,7 @@ public final class WorkloadOptions {
     List<Shape> tuning = files == null ? List.of() : files.library().shapes(false);
     return tuning.isEmpty()
         ? shapes()
-        : tuning.subList(0, Math.min(tuning.size(), WARM_UP_DEFINITIONS));
+        : tuning.subList(0, Math.clamp(warmUpDefinitions, 1, tuning.size()));
   }
 
   public List<Shape> shapes() throws IOException {

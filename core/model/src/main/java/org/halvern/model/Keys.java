@@ -13,7 +13,9 @@ public final class Keys {
   public static final long SENTINEL = 1L << 62;
 
   private static final int LANE_SHIFT = 43;
-  private static final long HALF_LANE = 1L << (LANE_SHIFT - 1);
+
+  /** A lane has the keys from so far below its origin, up to so far above. */
+  public static final long HALF_LANE = 1L << (LANE_SHIFT - 1);
 
   private Keys() {}
 

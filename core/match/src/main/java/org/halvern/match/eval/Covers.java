@@ -19,6 +19,9 @@ final class Covers {
   }
 
   static Column of(Rows rows, Rows spans, Column at, Op.Cover cover, Scratch scratch) {
+    if (spans.datings == null && at.datings() == null) {
+      return byInstants(rows, spans, at, cover, scratch);
+    }
     var covers = new Covers(spans, at, rows.size, scratch);
     long[] timed = covers.holding(false);
     long[] dated = covers.holding(true);
@@ -35,6 +38,30 @@ final class Covers {
       }
     }
     return new Column(edges, 0, false, datings);
+  }
+
+  /** With no local dates there is one order, and one sweep. */
+  private static Column byInstants(
+      Rows rows, Rows spans, Column at, Op.Cover cover, Scratch scratch) {
+    long[] found = scratch.longs(rows.size);
+    Sweeps.ranks(spans, at, 1, rows.size, found);
+    long[] ends = spans.endsOrStarts();
+    long[] edges = cover.end() ? ends : spans.starts;
+    long[] latest = scratch.longs(spans.size);
+    latest[0] = -1;
+    for (int span = 0, last = 0; span < spans.size; span++) {
+      last = ends[span] > ends[last] ? span : last;
+      latest[span + 1] = last;
+    }
+    for (int row = 0; row < rows.size; row++) {
+      int span = (int) latest[(int) found[row]];
+      found[row] =
+          span >= 0 && at.get(row) <= ends[span]
+              ? edges[span]
+              : Keys.origin(rows.starts[row]) + cover.orElse();
+    }
+    scratch.release(latest);
+    return new Column(found, 0, false);
   }
 
   /** For each time, the span that holds it and ends last with that kind of end, or -1. */

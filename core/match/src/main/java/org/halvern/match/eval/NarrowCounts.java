@@ -54,12 +54,17 @@ final class NarrowCounts {
       return SiteCounts.test(test, rows, among, limits, scratch);
     }
     hasClocks = among.datings != null || limits.stream().anyMatch(each -> each.datings() != null);
+    long[] keys = keys();
+    long[] scanned = hasClocks ? null : WindowScan.test(test, rows, among, limits, keys, scratch);
+    if (scanned != null) {
+      return scanned;
+    }
     addDimensions(false);
     addDimensions(true);
     scratch.charge((long) LONGS_PER_ROW * among.size);
     int[] order = IndirectSort.mergesort(0, among.size, this::compare);
     RowTree tree =
-        new RowTree(coordinates.toArray(long[][]::new), keys(), test.atLeast(), order, scratch);
+        new RowTree(coordinates.toArray(long[][]::new), keys, test.atLeast(), order, scratch);
     List<Group> groups = new ArrayList<>();
     for (int from = 0, to = 1; from < among.size; to++) {
       if (to == among.size || compare(order[from], order[to]) != 0) {
@@ -126,11 +131,7 @@ final class NarrowCounts {
   }
 
   private long origin(Rows rows, int row) {
-    return switch (test.where()) {
-      case ANYWHERE -> 0;
-      case SAME_VISIT -> RowOrigins.visit(rows, row);
-      case SAME_SITE, ELSEWHERE -> RowOrigins.site(rows, row);
-    };
+    return RowOrigins.comparedBy(test.where(), rows, row);
   }
 
   private int kinds(int counted) {

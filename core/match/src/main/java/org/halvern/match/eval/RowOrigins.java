@@ -1,5 +1,7 @@
 package org.halvern.match.eval;
 
+import org.halvern.model.query.Guard;
+
 /**
  * Where rows come from, as {@link Rows#visits} holds it. At a site that is a visit's hash. The
  * merge labels each row with its sender and the number of its visit there, and sets the top bit.
@@ -16,6 +18,15 @@ public final class RowOrigins {
    */
   public static long of(int sender, long visit) {
     return Long.MIN_VALUE | ((long) sender << Integer.SIZE) | visit;
+  }
+
+  /** What a guard with that place compares. */
+  static long comparedBy(Guard.Where where, Rows rows, int row) {
+    return switch (where) {
+      case ANYWHERE -> 0;
+      case SAME_VISIT -> visit(rows, row);
+      case SAME_SITE, ELSEWHERE -> site(rows, row);
+    };
   }
 
   /** The sender's number. All of a site's own rows have 0. */

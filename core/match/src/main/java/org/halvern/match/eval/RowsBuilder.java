@@ -2,6 +2,8 @@ package org.halvern.match.eval;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.Arrays;
+import org.halvern.model.Keys;
 
 /** Gathers rows that have further columns, in any order. */
 public final class RowsBuilder {
@@ -9,13 +11,15 @@ public final class RowsBuilder {
   /** The lists, their room to grow, and their sorted copies. */
   private static final int LONGS_PER_ROW = 3 * (Rows.COLUMNS + 1);
 
+  /** So many rows of one patient are sorted by insertion. */
+  private static final int FEW_ROWS = 48;
+
   private final Scratch scratch;
   private final LongArrayList starts = new LongArrayList();
   private final LongArrayList ends = new LongArrayList();
-  private final LongArrayList keys = new LongArrayList();
-  private final LongArrayList visits = new LongArrayList();
-
-  /** It stops at the last that is not 0. */
+  // Each stops at the last that is not 0.
+  private final LongArrayList keys = new LongArrayList(0);
+  private final LongArrayList visits = new LongArrayList(0);
   private final LongArrayList datings = new LongArrayList();
 
   public RowsBuilder(Scratch scratch) {
@@ -25,14 +29,20 @@ public final class RowsBuilder {
   public void add(long start, long end, long key, long visit, long dating) {
     Scratch.checkFits((long) Rows.COLUMNS * size());
     scratch.charge(LONGS_PER_ROW);
-    if (dating != 0) {
-      datings.resize(size());
-      datings.add(dating);
-    }
+    addUnlessZero(key, keys);
+    addUnlessZero(visit, visits);
+    addUnlessZero(dating, datings);
     starts.add(start);
     ends.add(end);
-    keys.add(key);
-    visits.add(visit);
+  }
+
+  private void addUnlessZero(long value, LongArrayList column) {
+    if (value != 0) {
+      if (column.size() < size()) {
+        column.resize(size());
+      }
+      column.add(value);
+    }
   }
 
   public void addAll(Rows rows) {
@@ -51,30 +61,76 @@ public final class RowsBuilder {
   }
 
   public Rows build() {
-    long[] unsorted = starts.buffer;
     boolean isDated = !datings.isEmpty();
     datings.resize(isDated ? size() : 0);
-    int[] order =
-        IndirectSort.mergesort(
-            0,
-            size(),
-            (a, b) ->
-                isDated && unsorted[a] == unsorted[b]
-                    ? Long.compare(Datings.ofStart(datings.get(a)), Datings.ofStart(datings.get(b)))
-                    : Long.compare(unsorted[a], unsorted[b]));
+    int[] order = byLane();
+    for (int from = 0, to = 0; from < order.length; from = to) {
+      int lane = Keys.lane(starts.buffer[order[from]]);
+      while (to < order.length && Keys.lane(starts.buffer[order[to]]) == lane) {
+        to++;
+      }
+      sort(order, from, to);
+    }
     return new Rows(
         sorted(starts, order),
         size(),
         sorted(ends, order),
         sorted(keys, order),
-        sorted(visits, order),
+        visits.isEmpty() ? null : sorted(visits, order),
         isDated ? sorted(datings, order) : null);
+  }
+
+  /** The rows' numbers, lane by lane, and in each as they came. */
+  private int[] byLane() {
+    long[] unsorted = starts.buffer;
+    int[] order = new int[size()];
+    int lastLane = 0;
+    for (int row = 0; row < order.length; row++) {
+      lastLane = Math.max(lastLane, Keys.lane(unsorted[row]));
+    }
+    int[] next = new int[lastLane + 2];
+    for (int row = 0; row < order.length; row++) {
+      next[Keys.lane(unsorted[row]) + 1]++;
+    }
+    for (int lane = 1; lane <= lastLane; lane++) {
+      next[lane] += next[lane - 1];
+    }
+    for (int row = 0; row < order.length; row++) {
+      order[next[Keys.lane(unsorted[row])]++] = row;
+    }
+    return order;
+  }
+
+  private void sort(int[] order, int from, int to) {
+    if (to - from > FEW_ROWS) {
+      int[] sorted = IndirectSort.mergesort(Arrays.copyOfRange(order, from, to), this::compare);
+      System.arraycopy(sorted, 0, order, from, to - from);
+      return;
+    }
+    for (int next = from + 1; next < to; next++) {
+      int row = order[next];
+      int at = next;
+      for (; at > from && compare(order[at - 1], row) > 0; at--) {
+        order[at] = order[at - 1];
+      }
+      order[at] = row;
+    }
+  }
+
+  private int compare(int one, int other) {
+    int order = Long.compare(starts.buffer[one], starts.buffer[other]);
+    return order != 0 || datings.isEmpty()
+        ? order
+        : Long.compare(Datings.ofStart(datings.get(one)), Datings.ofStart(datings.get(other)));
   }
 
   private static long[] sorted(LongArrayList column, int[] order) {
     long[] sorted = new long[order.length + 1];
-    for (int i = 0; i < order.length; i++) {
-      sorted[i] = column.buffer[order[i]];
+    if (!column.isEmpty()) {
+      column.resize(order.length);
+      for (int i = 0; i < order.length; i++) {
+        sorted[i] = column.buffer[order[i]];
+      }
     }
     return sorted;
   }

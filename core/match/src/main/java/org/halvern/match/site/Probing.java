@@ -60,6 +60,10 @@ final class Probing {
   }
 
   private static boolean isFound(Selector probe, Threshold threshold, Timelines timelines) {
+    // A store unpacks the concept sets beside an EXCEPT.
+    if (probe instanceof Selector.Except except && !timelines.hasEvents(except.accepted())) {
+      return false;
+    }
     return threshold.hidesFew()
         ? timelines.hasCommonEvents(probe, threshold)
         : timelines.hasEvents(probe);

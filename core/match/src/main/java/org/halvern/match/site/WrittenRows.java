@@ -21,6 +21,8 @@ final class WrittenRows implements Timelines.EventSink, Timelines.Row {
   private final IdentityHashMap<Map<String, String>, AsWritten.Ending> endings =
       new IdentityHashMap<>();
   private Timelines.Row stored;
+  private Map<String, String> lastTags = Map.of();
+  private AsWritten.Ending lastEnding = AsWritten.Ending.of(Map.of());
 
   @SuppressWarnings("NullAway.Init") // It stands for no row until it is given one.
   WrittenRows(Timelines.EventSink sink, boolean mayMove) {
@@ -46,8 +48,17 @@ final class WrittenRows implements Timelines.EventSink, Timelines.Row {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Rows that are alike give one instance.
   public @Nullable End end() {
     Map<String, String> tags = stored.tags(AsWritten.Ending.TAGS);
+    if (tags != lastTags) {
+      lastEnding = endingOf(tags);
+      lastTags = tags;
+    }
+    return lastEnding.at(stored);
+  }
+
+  private AsWritten.Ending endingOf(Map<String, String> tags) {
     AsWritten.Ending ending = endings.get(tags);
     if (ending == null) {
       if (endings.size() == MOST_REMEMBERED) {
@@ -56,7 +67,7 @@ final class WrittenRows implements Timelines.EventSink, Timelines.Row {
       ending = AsWritten.Ending.of(tags);
       endings.put(tags, ending);
     }
-    return ending.at(stored);
+    return ending;
   }
 
   @Override

@@ -68,19 +68,25 @@ public final class SummaryReader {
   }
 
   private void readRows(int lane, int site, Leaf leaf, ByteSource in, RowsBuilder rows) {
-    long start = Keys.of(lane, Weeks.ORIGIN);
+    long start = Keys.of(lane, Times.startOfDay(Weeks.ORIGIN));
     int count = in.readCount();
     entries.charge((long) Rows.COLUMNS * count);
     for (int left = count; left > 0; left--) {
-      start += in.readSigned();
-      long end = leaf.ends() == Leaf.Ends.NONE ? start : start + in.readSigned();
+      start += readGap(in);
+      long end = leaf.ends() == Leaf.Ends.NONE ? start : start + readGap(in);
       long key = leaf.key().isCarried() ? in.readSigned() : 0;
       long visit = leaf.visits() ? in.readInt() : 0;
       boolean isDated = leaf.dates() != Leaf.Dates.NONE;
       long ofStart = isDated ? in.readSigned() : 0;
       long ofEnd = isDated && leaf.ends() != Leaf.Ends.NONE ? in.readSigned() : ofStart;
-      rows.add(start, end, key, RowOrigins.of(site, visit), Datings.ofRow(ofStart, ofEnd));
+      long origin = leaf.origin() == Leaf.Origin.NONE ? 0 : RowOrigins.of(site, visit);
+      rows.add(start, end, key, origin, Datings.ofRow(ofStart, ofEnd));
     }
+  }
+
+  private static long readGap(ByteSource in) {
+    long gap = in.readSigned();
+    return (gap >> 1) * ((gap & 1) == 0 ? 1 : Times.SECONDS_PER_DAY);
   }
 
   /** The next two turn a record's steps into entries where they lie. */

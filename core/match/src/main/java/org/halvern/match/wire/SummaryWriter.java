@@ -20,7 +20,8 @@ import org.halvern.model.Times;
  *
  * <pre>
  * record = { count row* } step*                        rows for each channel that is not plain
- * row    = zigzag(start - last) ends key visit dating  each only if its leaf has it
+ * row    = (start - last):gap (end - start):gap key visit dating   each only if its leaf has it
+ * gap    = zigzag(2 * seconds) | zigzag(2 * days + 1)
  * </pre>
  *
  * <p>The plain channels come together as {@link RecordSteps}, in order of time. The first counts
@@ -115,17 +116,17 @@ public final class SummaryWriter {
   private int writeRows(Rows rows, int from, int lane, Leaf leaf, ByteSink out) {
     int to = rows.starts[from] < Keys.of(lane, Keys.NEVER) ? rows.endOfLane(from) : from;
     out.writeUnsigned(to - from);
-    long last = Keys.of(lane, Weeks.ORIGIN);
+    long last = Keys.of(lane, Times.startOfDay(Weeks.ORIGIN));
     for (int row = from; row < to; last = rows.starts[row++]) {
-      out.writeSigned(rows.starts[row] - last);
+      writeGap(rows.starts[row] - last, out);
       if (leaf.ends() != Leaf.Ends.NONE) {
-        out.writeSigned(rows.endsOrStarts()[row] - rows.starts[row]);
+        writeGap(rows.endsOrStarts()[row] - rows.starts[row], out);
       }
       if (leaf.key().isCarried()) {
         out.writeSigned(requireNonNull(rows.keys)[row]);
       }
       if (leaf.visits()) {
-        long visit = requireNonNull(rows.visits)[row];
+        long visit = rows.visits == null ? 0 : rows.visits[row];
         if (visit != 0 && !visitNumbers.containsKey(visit)) {
           visitNumbers.put(visit, visitNumbers.size() + 1);
         }
@@ -140,6 +141,11 @@ public final class SummaryWriter {
     }
     times += (to - from) * (leaf.ends() == Leaf.Ends.NONE ? 1L : 2L);
     return to;
+  }
+
+  private static void writeGap(long seconds, ByteSink out) {
+    long days = seconds / DAY;
+    out.writeSigned(days * DAY == seconds ? 2 * days + 1 : 2 * seconds);
   }
 
   /** The next two turn a lane's entries into steps where they lie, and return where they end. */

@@ -12,6 +12,7 @@ import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.RankedSet;
 import org.halvern.storage.codec.Sorted;
 import org.halvern.storage.segment.DetailColumns;
+import org.halvern.storage.segment.RowForms;
 import org.halvern.storage.segment.RowReader;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.segment.VisitColumns;
@@ -27,7 +28,12 @@ final class EventScan implements Timelines.Row {
   private final Timelines.EventSink sink;
   private final BlockScan scan = new BlockScan(this::take);
   private final int[] numbers = new int[PackedColumn.BLOCK];
+  // The rows of the step at hand, and the place among them of the one that it stands for.
+  private int[] rowNumbers = new int[0];
   private long[] times = new long[0];
+  private int size;
+  private int place;
+  private @Nullable RowForms forms;
 
   private Segment segment;
   private int row;
@@ -40,9 +46,8 @@ final class EventScan implements Timelines.Row {
 
   private int endOfSeries;
   private @Nullable String code;
-  private DetailColumns.@Nullable Edges edges;
+
   private @Nullable RowReader reader;
-  private @Nullable ChosenTags chosenTags;
 
   @SuppressWarnings("NullAway.Init") // It stands for no row until it is given a segment.
   EventScan(AskedPatients asked, Timelines.EventSink sink) {
@@ -55,7 +60,7 @@ final class EventScan implements Timelines.Row {
     series = 0;
     endOfSeries = 0;
     reader = null;
-    chosenTags = null;
+
     scan.start(view, asked.asSet());
     scan.addRuns(runs);
     scan.flush();
@@ -78,34 +83,38 @@ final class EventScan implements Timelines.Row {
 
   private void take(Segment of, BlockLanes rows) {
     fetchTimes(rows);
-    if (of.details != null) {
-      of.details.formOfRow.prefetch(rows.blocks, rows.lanes, rows.size);
-    }
+    forms = null;
     if (asksVisits && of.visits != null) {
       of.visits.numberOfRow.prefetch(rows.blocks, rows.lanes, rows.size);
     }
     RankedSet set = asked.asSet();
-    for (int i = 0, next = 0; i < rows.size; i++) {
+    place = 0;
+    for (int i = 0; i < rows.size; i++) {
       // One patient's whole events can take seconds.
       Cancellation.check();
       of.patients.read(rows.blocks[i], rows.lanes[i], numbers);
-      int at = 0;
-      for (long lanes = rows.lanes[i]; lanes != 0; lanes &= lanes - 1) {
-        row = rows.blocks[i] * PackedColumn.BLOCK + Long.numberOfTrailingZeros(lanes);
-        patient = numbers[at++];
-        time = times[next++];
+      int count = Long.bitCount(rows.lanes[i]);
+      for (int at = 0; at < count; at++, place++) {
+        row = rowNumbers[place];
+        patient = numbers[at];
+        time = times[place];
         sink.accept(asked.lanes[set.rank(patient)], this);
       }
     }
   }
 
   private void fetchTimes(BlockLanes rows) {
-    int size = rows.rowCount();
-    times = times.length < size ? new long[size] : times;
+    size = rows.rowCount();
+    if (times.length < size) {
+      times = new long[size];
+      rowNumbers = new int[size];
+    }
     segment.postings.prefetch(rows.blocks, rows.lanes, rows.size);
     for (int i = 0, next = 0; i < rows.size; i++) {
       int count = segment.postings.read(rows.blocks[i], rows.lanes[i], numbers, 0);
-      for (int j = 0; j < count; j++) {
+      long lanes = rows.lanes[i];
+      for (int j = 0; j < count; j++, lanes &= lanes - 1) {
+        rowNumbers[next] = rows.blocks[i] * PackedColumn.BLOCK + Long.numberOfTrailingZeros(lanes);
         times[next++] = numbers[j];
       }
     }
@@ -118,7 +127,6 @@ final class EventScan implements Timelines.Row {
           Sorted.gallop(segment.series::firstRow, series + 1, segment.series.size(), row + 1) - 1;
       endOfSeries = segment.series.firstRow(series + 1);
       code = null;
-      edges = null;
     }
     return series;
   }
@@ -135,19 +143,19 @@ final class EventScan implements Timelines.Row {
 
   @Override
   public int offset() {
-    return segment.details == null ? 0 : edges(segment.details).offset(row);
+    return segment.details == null ? 0 : forms(segment.details).offset(place);
   }
 
   @Override
   public @Nullable End end() {
-    return segment.details == null ? null : edges(segment.details).end(row, time);
+    return segment.details == null ? null : forms(segment.details).end(place, time);
   }
 
-  private DetailColumns.Edges edges(DetailColumns details) {
-    int number = series();
-    DetailColumns.Edges known = edges == null ? details.edgesOf(number) : edges;
-    edges = known;
-    return known;
+  private RowForms forms(DetailColumns details) {
+    if (forms == null) {
+      forms = new RowForms(details, segment.series, rowNumbers, size);
+    }
+    return forms;
   }
 
   @Override
@@ -179,15 +187,12 @@ final class EventScan implements Timelines.Row {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // A reader asks with one instance.
   public Map<String, String> tags(Set<String> keys) {
     if (segment.details == null) {
       return Map.of();
     }
-    if (chosenTags == null || chosenTags.names != keys) {
-      chosenTags = new ChosenTags(segment.details, keys);
-    }
-    return chosenTags.of(series(), row);
+    RowForms read = forms(segment.details);
+    return segment.details.chosenTags(keys).of(read.form(place), row, read.templates(place));
   }
 
   @Override

@@ -1,0 +1,102 @@
+package org.halvern.match.eval;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.halvern.match.plan.Leaf;
+import org.halvern.match.plan.Op;
+import org.halvern.model.Keys;
+import org.halvern.model.query.Guard;
+import org.junit.jupiter.api.Test;
+
+class NarrowCountsTest {
+  private record Row(int lane, long start, long end, long key, long visit) {}
+
+  @Test
+  void scansAndTreesCountWhatBruteForceDoes() {
+    int givenUp = 0;
+    for (int seed = 0; seed < 400; seed++) {
+      givenUp += isLeftToTrees(new Random(seed)) ? 1 : 0;
+    }
+    assertThat(givenUp).isBetween(10, 200);
+  }
+
+  private static boolean isLeftToTrees(Random random) {
+    int most = List.of(3, 30, 600).get(random.nextInt(3));
+    List<Row> counted = rows(random, most);
+    try (Scratch scratch = Scratch.borrow()) {
+      Rows among = build(counted, scratch);
+      Rows steps = build(rows(random, most), scratch);
+      List<Op.Limit> limits = new ArrayList<>();
+      List<Column> times = new ArrayList<>();
+      for (int left = random.nextInt(5); left > 0; left--) {
+        boolean high = random.nextBoolean();
+        limits.add(new Op.Limit(times.size(), random.nextBoolean(), high));
+        long offset = (high ? 1L : -1L) * random.nextInt(-5, 60);
+        times.add(
+            new Column(random.nextBoolean() ? steps.starts : steps.endsOrStarts(), offset, false));
+      }
+      var test =
+          new Op.NarrowCount(
+              0,
+              limits,
+              List.of(1, 2, 5, 40).get(random.nextInt(4)),
+              random.nextBoolean() ? Guard.Where.ANYWHERE : Guard.Where.SAME_VISIT,
+              List.of(Leaf.Key.NONE, Leaf.Key.EVENT, Leaf.Key.CODE).get(random.nextInt(3)));
+      long[] passes = new NarrowCounts(among, false, test, scratch).test(steps, times::get);
+      for (int step = 0; step < steps.size; step++) {
+        assertThat(passes[step] == 1)
+            .isEqualTo(count(test, counted, steps, step, times) >= test.atLeast());
+      }
+      return WindowScan.test(test, steps, among, times, null, scratch) == null;
+    }
+  }
+
+  private static long count(
+      Op.NarrowCount test, List<Row> counted, Rows steps, int step, List<Column> times) {
+    List<Long> keys = new ArrayList<>();
+    for (Row row : counted) {
+      boolean counts =
+          row.lane == Keys.lane(steps.starts[step])
+              && (test.where() == Guard.Where.ANYWHERE
+                  || (row.visit != 0 && row.visit == RowOrigins.visit(steps, step)));
+      for (Op.Limit limit : test.limits()) {
+        long beyond =
+            Keys.of(row.lane, limit.ofEnd() ? row.end : row.start)
+                - times.get(limit.time()).get(step);
+        counts &= limit.high() ? beyond <= 0 : beyond >= 0;
+      }
+      if (counts) {
+        keys.add(test.key() == Leaf.Key.CODE ? row.key : row.start);
+      }
+    }
+    return test.key() == Leaf.Key.EVENT ? keys.size() : keys.stream().distinct().count();
+  }
+
+  private static List<Row> rows(Random random, int most) {
+    return IntStream.range(0, random.nextInt(most / 3, most + 1))
+        .mapToObj(
+            _ -> {
+              long start = random.nextInt(-50, 50);
+              return new Row(
+                  random.nextInt(2),
+                  start,
+                  start + random.nextInt(-2, 20),
+                  random.nextInt(6),
+                  random.nextInt(30));
+            })
+        .toList();
+  }
+
+  private static Rows build(List<Row> rows, Scratch scratch) {
+    var builder = new RowsBuilder(scratch);
+    rows.forEach(
+        row ->
+            builder.add(
+                Keys.of(row.lane, row.start), Keys.of(row.lane, row.end), row.key, row.visit, 0));
+    return builder.build();
+  }
+}

@@ -16,7 +16,8 @@ OMOP_GENERATORS_BY_ROLE = {"gateway": 6, "site": 3}
 
 def fill(machine: Machine) -> None:
     os.environ["HALVERN_OPTS"] = "-Xmx8g" if machine.is_client else "-Xmx1g"
-    print(*(send_omop(machine) if IS_OMOP else send_flat(machine)), "loaded", sep="\n")
+    send = send_omop if IS_OMOP else send_thin if NETWORK["thin"] > 1 else send_flat
+    print(*send(machine), "loaded", sep="\n")
 
 
 def generate(machine: Machine, site: str, patients: range, loads: int) -> str:
@@ -42,6 +43,18 @@ def send_flat(machine: Machine) -> list[str]:
 
     with ThreadPoolExecutor(GENERATORS_AT_ONCE) as pool:
         return list(pool.map(send, list(NETWORK["shares"])[senders.index(machine.name) :: len(senders)]))
+
+
+def send_thin(machine: Machine) -> list[str]:
+    """One generator for each machine of sites, since each must draw every patient to find its own."""
+    os.environ["HALVERN_OPTS"] = "-Xmx4g"
+    words = ["--patients", NETWORK["patients"], "--thin", NETWORK["thin"]]
+    if machine.is_client:
+        # The last patient tells `bench` what the data is.
+        return [machine.run("generate", "net", *words, "--from-patient", NETWORK["patients"] - 1)]
+    if machine.name in hosts_of(role="site"):
+        return [machine.run("generate", "net", *words, "--host", machine.name, "--loads-per-site", 1)]
+    return []
 
 
 def pieces_of(generator: int, generators: int) -> list[tuple[str, range]]:

@@ -19,6 +19,8 @@ SITE_SIZE_OFFSET = 2.3
 # What a replica costs its host however small it is, as a part of the network's events.
 REPLICA_OVERHEAD = 0.001
 EVENTS_PER_PATIENT = 500
+# Names take heap and disk too.
+MOST_GAIN_BY_THINNING = 10
 DISK_BYTES_PER_PATIENT = 10_000
 OMOP_DISK_BYTES_PER_PATIENT = 22_000
 
@@ -56,7 +58,7 @@ def lay_out(options: argparse.Namespace) -> list[dict[str, object]]:
     shares = site_shares(options.sites)
     for site, hosts in place(shares, options.site_hosts, options.replicas).items():
         # Loads of OMOP take turns by the heap.
-        per_patient = (6 if options.library else 3) * EVENTS_PER_PATIENT
+        per_patient = (6 if options.library else 3) * EVENTS_PER_PATIENT / min(options.thin, MOST_GAIN_BY_THINNING)
         heap_mib = 768 + int(per_patient * options.patients * shares[site]) // 2**20
         for number, host in enumerate(hosts, 1):
             add(f"{site}-{number}", "site", host, site=site, heap=f"{heap_mib}m")
@@ -69,6 +71,7 @@ def write_network(kit: Path, launcher: Path, options: argparse.Namespace) -> Non
     for node in nodes:
         held[node["host"]] += site_shares(options.sites).get(str(node.get("site")), 0) * options.patients
     each = OMOP_DISK_BYTES_PER_PATIENT if options.library else DISK_BYTES_PER_PATIENT
+    each //= min(options.thin, MOST_GAIN_BY_THINNING)
     print(f"The fullest machine needs about {max(held.values()) * each / 2**30:.0f} GiB of disk.")
     hosts = dict.fromkeys(node["host"] for node in nodes)
     lines = ["version: 1", f"cluster: {uuid.uuid4()}", "tls: true", "hosts:"]
@@ -78,7 +81,7 @@ def write_network(kit: Path, launcher: Path, options: argparse.Namespace) -> Non
     (kit / "net/cluster.yaml").write_text("\n".join(lines) + "\n")
     bundle = ["bundle", "--dir", kit / "net", "--out", kit / "bundles"]
     subprocess.run([launcher, *bundle], check=True, stdout=subprocess.DEVNULL)
-    network = {"patients": options.patients, "client": options.client_host, "nodes": nodes}
+    network = {"patients": options.patients, "thin": options.thin, "client": options.client_host, "nodes": nodes}
     if options.library:
         shutil.copyfile(options.library, kit / "library")
         network["concepts"] = options.vocabulary_size
@@ -105,6 +108,7 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=60)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--patients", type=int, default=18_000_000)
+    parser.add_argument("--thin", type=int, default=1, help="as for `halvern generate`")
     parser.add_argument("--library", type=Path, help="ATLAS definitions: the data is then OMOP, and they the queries")
     parser.add_argument("--vocabulary-size", type=int, default=6_000_000)
     parser.add_argument("--first-port", type=int, default=7400)

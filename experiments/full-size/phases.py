@@ -24,7 +24,7 @@ csv.field_size_limit(sys.maxsize)
 groups = collections.defaultdict(list)
 with open(sys.argv[1], newline="") as file:
     for query in csv.DictReader(file):
-        if query["status"] != "refused":
+        if query["status"] != "refused" and query["form"] != "export":
             for name in (query["class"], f"{query['class']} {query['shape']}"):
                 groups[name].append(phases(query))
 print(f"{'mean ms':36}{'asked':>6}", *(f"{heading:>8}" for heading in HEADINGS))

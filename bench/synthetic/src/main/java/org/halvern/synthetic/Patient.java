@@ -44,7 +44,7 @@ public final class Patient {
   /** By slot. */
   public final int[] eventCounts;
 
-  Patient(int index, long seed, int siteCount, Zipf siteSizes) {
+  Patient(int index, long seed, int siteCount, Zipf siteSizes, int thinning) {
     this.index = index;
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
@@ -53,6 +53,10 @@ public final class Patient {
     sites = drawSites(random, Math.min(wanted, siteCount), siteSizes);
     eventCounts =
         chronic ? dealEvenly(sites.length) : drawEventCounts(random, wanted, sites.length);
+    for (int slot = 0; slot < sites.length; slot++) {
+      eventCounts[slot] =
+          MIN_FRAGMENT_EVENTS + (eventCounts[slot] - MIN_FRAGMENT_EVENTS) / thinning;
+    }
     long activeSeconds = random.nextLong(SECONDS_PER_YEAR, HISTORY_END - HISTORY_START);
     activeUntil =
         random.nextBoolean()

@@ -31,6 +31,7 @@ public final class Population implements SyntheticData {
   private final long seed;
   private final ImmutableList<String> sites;
   private final int patients;
+  private final int thinning;
   private final Zipf siteSizes;
   private final long patientSeed;
   private final long nameSeed;
@@ -38,6 +39,14 @@ public final class Population implements SyntheticData {
 
   /** The sites are taken in the order of their names, the first being the largest. */
   public Population(long seed, Collection<String> sites, int patients) {
+    this(seed, sites, patients, 1);
+  }
+
+  /**
+   * @param thinning divides each patient's events at a site, but for the first few
+   */
+  public Population(long seed, Collection<String> sites, int patients, int thinning) {
+    this.thinning = thinning;
     checkArgument(!sites.isEmpty() && patients > 0, "a population needs a site and a patient");
     this.seed = seed;
     this.sites = ImmutableList.sortedCopyOf(sites);
@@ -50,6 +59,10 @@ public final class Population implements SyntheticData {
 
   public long seed() {
     return seed;
+  }
+
+  public int thinning() {
+    return thinning;
   }
 
   public ImmutableList<String> sites() {
@@ -137,12 +150,12 @@ public final class Population implements SyntheticData {
 
   @Override
   public WriteStream writes(int known, int eventsPerWrite) {
-    return new LiveWrites(new Population(seed, sites, known), eventsPerWrite);
+    return new LiveWrites(new Population(seed, sites, known, thinning), eventsPerWrite);
   }
 
   public Patient patient(int index) {
     checkElementIndex(index, patients, "patient");
-    return new Patient(index, Seeds.derive(patientSeed, index), sites.size(), siteSizes);
+    return new Patient(index, Seeds.derive(patientSeed, index), sites.size(), siteSizes, thinning);
   }
 
   List<Event> fragment(Patient patient, int slot) {

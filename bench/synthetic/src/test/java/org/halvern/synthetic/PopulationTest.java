@@ -29,6 +29,14 @@ class PopulationTest {
   }
 
   @Test
+  void thinningKeepsEachPatientsSitesAndFewOfTheirEvents() {
+    Population thin = new Population(1, SITES, 200_000, 40);
+
+    assertThat(thin.fragments(7).keySet()).isEqualTo(population.fragments(7).keySet());
+    assertThat(Arrays.stream(thin.countEvents(0, 10_000)).sum()).isBetween(150_000L, 250_000L);
+  }
+
+  @Test
   void theSitesSharesAreExactlyTheTimelinesOfASmallerPopulation() throws IOException {
     Set<Event> bySite = new HashSet<>();
     long[] counts = population.countEvents(0, 300);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param runs consecutive stretches of the live stream, all of which may have been sent
  * @param settledBelow writes below this number are acknowledged, except the {@code pending} ones
  * @param omop the folder of OMOP files that it was loaded from; null for flat events
+ * @param thinning the population's; null for none
  */
 public record Manifest(
     int version,
@@ -34,7 +35,8 @@ public record Manifest(
     List<Run> runs,
     long settledBelow,
     List<Long> pending,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String omop) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String omop,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer thinning) {
 
   /** The writes from {@code first} up to but not {@code end}, and what shaped them. */
   public record Run(long first, long end, int patients, int eventsPerWrite) {
@@ -69,22 +71,37 @@ public record Manifest(
                     List.of(),
                     0,
                     List.of(),
-                    omop));
+                    omop,
+                    population.thinning() == 1 ? null : population.thinning()));
     if ((old.omop == null) != (omop == null)) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "%s says that this cluster holds %s; use a new cluster"
               .formatted(folder.resolve(FILE_NAME), omop == null ? "OMOP" : "flat events"));
     }
-    if (old.seed != population.seed() || !old.sites.equals(population.sites())) {
+    if (old.seed != population.seed()
+        || old.population().thinning() != population.thinning()
+        || !old.sites.equals(population.sites())) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
-          "%s says that this cluster holds the patients of seed %d over %d sites; use those, or a new cluster"
-              .formatted(folder.resolve(FILE_NAME), old.seed, old.sites.size()));
+          "%s says that this cluster holds the patients of seed %d over %d sites, thinned by %d; use those, or a new cluster"
+              .formatted(
+                  folder.resolve(FILE_NAME),
+                  old.seed,
+                  old.sites.size(),
+                  old.population().thinning()));
     }
     int patients = Math.max(old.patients, population.patients());
     return new Manifest(
-        VERSION, old.seed, old.sites, patients, old.runs, old.settledBelow, old.pending, omop);
+        VERSION,
+        old.seed,
+        old.sites,
+        patients,
+        old.runs,
+        old.settledBelow,
+        old.pending,
+        omop,
+        old.thinning);
   }
 
   public static Optional<Manifest> read(Path folder) throws IOException {
@@ -112,7 +129,7 @@ public record Manifest(
   }
 
   public Population population() {
-    return new Population(seed, sites, patients);
+    return new Population(seed, sites, patients, thinning == null ? 1 : thinning);
   }
 
   /** Whether the cluster is known to hold every write. */
@@ -137,6 +154,7 @@ public record Manifest(
     if (run.end > run.first) {
       longer.add(run);
     }
-    return new Manifest(version, seed, sites, patients, longer, newSettledBelow, newPending, omop);
+    return new Manifest(
+        version, seed, sites, patients, longer, newSettledBelow, newPending, omop, thinning);
   }
 }

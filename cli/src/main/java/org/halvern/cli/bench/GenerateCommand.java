@@ -126,6 +126,12 @@ public final class GenerateCommand extends HalvernCommand {
   private long seed = 1;
 
   @Option(
+      names = "--thin",
+      paramLabel = "N",
+      description = "Divides each patient's flat events by about this, so that more patients fit.")
+  private int thinning = 1;
+
+  @Option(
       names = "--from-patient",
       paramLabel = "N",
       description = "Skips this many patients, to add to an earlier run.")
@@ -157,9 +163,11 @@ public final class GenerateCommand extends HalvernCommand {
         patients >= 1 && patients <= MOST_PATIENTS,
         "--patients must be from 1 to " + MOST_PATIENTS);
     require(fromPatient >= 0 && fromPatient < patients, "--from-patient must be below --patients");
+    require(thinning >= 1, "--thin must be at least 1");
     if (library == null) {
       require(concepts == null, "--vocabulary-size needs --library");
     } else {
+      require(thinning == 1, "--thin cannot be used with --library");
       InputFiles.requireReadable(library);
     }
     if (destination.files != null && library != null) {
@@ -180,7 +188,7 @@ public final class GenerateCommand extends HalvernCommand {
     require(
         to.host == null || config.hosts().stream().anyMatch(host -> host.name().equals(to.host)),
         "there is no host \"" + to.host + "\" in cluster.yaml");
-    Population population = new Population(seed, config.sites(), patients);
+    Population population = new Population(seed, config.sites(), patients, thinning);
     List<String> sites =
         chosenSites(population).stream()
             .filter(
@@ -245,7 +253,8 @@ public final class GenerateCommand extends HalvernCommand {
 
   private void writeOmop(ToFiles to, Path library) throws IOException {
     require(fromPatient == 0, "--from-patient cannot be used for OMOP files");
-    Population population = new Population(seed, ShapeOptions.siteNames(to.sites), patients);
+    Population population =
+        new Population(seed, ShapeOptions.siteNames(to.sites), patients, thinning);
     List<String> sites = chosenSites(population);
     OmopRecipe recipe = recipeOf(population);
     long rows;
@@ -259,7 +268,8 @@ public final class GenerateCommand extends HalvernCommand {
   }
 
   private void writeFiles(ToFiles to) throws IOException {
-    Population population = new Population(seed, ShapeOptions.siteNames(to.sites), patients);
+    Population population =
+        new Population(seed, ShapeOptions.siteNames(to.sites), patients, thinning);
     List<String> sites = chosenSites(population);
     long[] counts = population.countEvents(fromPatient, patients);
     long events = sites.stream().mapToLong(s -> counts[population.sites().indexOf(s)]).sum();

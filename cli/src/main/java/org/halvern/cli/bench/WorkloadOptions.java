@@ -112,7 +112,9 @@ public final class WorkloadOptions {
             + folder
             + " --patients 20000 (or, if it was loaded from generate --library, give --omop)");
     long dataSeed = Objects.requireNonNullElse(seed, stored.map(Manifest::seed).orElse(1L));
-    Manifest manifest = Manifest.of(folder, new Population(dataSeed, sites, patientCount));
+    int thinning = stored.map(known -> known.population().thinning()).orElse(1);
+    Manifest manifest =
+        Manifest.of(folder, new Population(dataSeed, sites, patientCount, thinning));
     return target(manifest, manifest.population());
   }
 

@@ -85,7 +85,7 @@ final class GatewayStatus {
 
   private void beginQuery(Deadline deadline) {
     health.recheckDown();
-    Snapshot snapshot = Probe.fromLedger(snapshots.newest(deadline.left()), deadline);
+    Snapshot snapshot = Probe.fromLedger(snapshots.peek(deadline.left()), deadline);
     newest = snapshot;
     directory = directories.covering(snapshot, deadline.left()).join();
     vocabularies.awaitFor(snapshot, deadline);

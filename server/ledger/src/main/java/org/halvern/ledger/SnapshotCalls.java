@@ -43,6 +43,12 @@ final class SnapshotCalls implements Snapshots {
   }
 
   @Override
+  public CompletableFuture<Snapshot> peek(Duration timeout) {
+    Command.Builder peek = Command.newBuilder().setPeek(Nothing.getDefaultInstance());
+    return ledger.contact().unlessLost(Ledger.inBackground(() -> ask(peek, timeout).snapshot()));
+  }
+
+  @Override
   public CompletableFuture<Found> find(String id, Duration timeout) {
     return find(id, List.of(), timeout);
   }

@@ -38,6 +38,14 @@ public interface Snapshots {
    */
   CompletableFuture<Snapshot> newest(Duration timeout);
 
+  /**
+   * What {@link #newest} would give, for polling: the ledger stores nothing. Its id is an earlier
+   * snapshot's, so no answer may rest on it.
+   */
+  default CompletableFuture<Snapshot> peek(Duration timeout) {
+    return newest(timeout);
+  }
+
   /** Fails with {@code NOT_FOUND} for an id that was never issued, or else with {@code EXPIRED}. */
   CompletableFuture<Found> find(String id, Duration timeout);
 

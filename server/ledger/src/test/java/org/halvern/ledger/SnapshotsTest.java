@@ -22,6 +22,21 @@ import org.junit.jupiter.api.Test;
 
 class SnapshotsTest extends ThreeSites {
   @Test
+  void pollsSeeEachWriteAndStoreNothing() {
+    long before = ledger.newest().sequence();
+    Snapshot seen = null;
+    for (int poll = 0; poll < 3; poll++) {
+      a.write();
+      seen = snapshotsOf(ledger).peek(Ledger.TIMEOUT).join();
+    }
+
+    Snapshot next = ledger.newest();
+    assertThat(next.sequence()).isEqualTo(before + 1);
+    assertThat(seen.sites()).isEqualTo(next.sites());
+    assertThat(seen.directory()).isEqualTo(next.directory());
+  }
+
+  @Test
   void aSnapshotIsFoundByItsIdAfterLaterWritesAndARestart() {
     a.write();
     Snapshot old = ledger.newest();

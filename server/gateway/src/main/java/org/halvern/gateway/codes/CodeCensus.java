@@ -76,7 +76,7 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
       while (true) {
         Deadline next = Deadline.after(POLL);
         try {
-          Snapshot newest = snapshots.newest(POLL).get();
+          Snapshot newest = snapshots.peek(POLL).get();
           onNewest.accept(newest);
           at(newest, POLL);
         } catch (ExecutionException | Refusal noLedger) {

@@ -46,7 +46,8 @@ final class Access {
           ARCHIVE_AUDIT,
           READ_ARCHIVES ->
           caller.role() == Role.LEDGER;
-      case NEWEST_SNAPSHOT, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB -> true;
+      case NEWEST_SNAPSHOT, PEEK, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB ->
+          true;
       case READ_DIRECTORY,
           READ_NAMES,
           SPEND_QUERY,

@@ -73,7 +73,7 @@ final class CommandQueue {
         + switch (command.getKindCase()) {
           case OVERVIEW, READ_AUDIT -> PAGE_BYTES;
           case READ_TOKENS, READ_FORMER_TOKENS -> TOKEN_LIST_BYTES;
-          case NEWEST_SNAPSHOT, FIND_SNAPSHOT -> SNAPSHOT_BYTES;
+          case NEWEST_SNAPSHOT, PEEK, FIND_SNAPSHOT -> SNAPSHOT_BYTES;
           default -> OVERHEAD_BYTES;
         };
   }

@@ -65,7 +65,7 @@ public final class LedgerNode {
         .addTo(node.http());
     AuditRoutes.serve(node, client.audit());
     Probe probe =
-        new Probe(limit -> Probe.fromLedger(client.snapshots().newest(limit.left()), limit));
+        new Probe(limit -> Probe.fromLedger(client.snapshots().peek(limit.left()), limit));
 
     node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, probe)::get);
     Gauge.builder("halvern.ledger.position", () -> replica.applied().position())

@@ -82,6 +82,13 @@ final class SnapshotChain {
     return handOut(newest);
   }
 
+  /** The draft as {@link #publish} would hand it out, but for its id. */
+  Cut peek(Cut.Builder draft) {
+    return handOut(draft.setSequence(newest.getSequence() + 1).build()).toBuilder()
+        .setId(ids.of(newest))
+        .build();
+  }
+
   Cut find(String id) {
     Cut cut = retained(id);
     // Such a snapshot can never be finished, so it expires once a newer one has the missing site.

@@ -9,6 +9,7 @@
 - **Third fix.** Up to 445 MB of 494 were still live in those runs, and the old generation has 410. A merge now takes only what large work leaves, and ends a segment early otherwise. A full collection no longer leaves 20 MB of garbage in place. Ten runs of ten over six seeds passed, with at most 390 to 436 MB live.
 - **Fourth fix.** Most runs had their peak at the last heavy write, whose receiver held its entry three times. The entry now goes straight to its file (`CommandBytes`), which took that peak from about 400 MB to at most 365 in five runs. That has no test of its own.
 - **Still marked as open.** None of those runs named the site missing. But in the crowd itself 407 MB were still live, so there is no margin. A load is charged at most half of the large work's heap even where it takes more, and entries being applied are not charged.
+- **Since then.** Entries being applied count against the account, and `HeapShare` has all shares in one table. In one run at most 349 MB were live, which is too few runs to unmark the test. Loads and plans are still charged at most half. Charging them in full would keep a large plan out for as long as a load lasts, and was not tried. The caches are still soft and uncharged.
 - **A wrong guess.** The first account blamed ranges for codes that the store lacks. Leaving those out needs a filter for each state of the store, and would not help a store that has them.
 - **Cost.** One more hash of a list of 128 codes or more, when a filter is built. Small heaps collect their young objects more often. Neither was measured. Beside large work on a small heap, a merge of many codes, tags or visits makes more segments.
 - **Tests.** `ReadCacheTest.filtersOfOneListShareItsRanges`, which replaces the test of that guess, `MemoryBudgetTest.aLargePlanWaitsOutWhatIsPassingEvenIfItIsAlone`, `HeavyBatchTest.aMergeOfManyCodesTakesOnlyTheHeapThatIsSpare` and `CrowdedHeapTest`.

@@ -157,6 +157,19 @@ class ArchitectureTest {
         .isEmpty();
   }
 
+  /** The two others run only in the loading command. */
+  @Test
+  void oneClassSharesOutANodesHeap() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.halvern.cli..")
+        .and()
+        .haveNameNotMatching(".*\\.(HeapShare|Pipeline|Piles)")
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
+        .check(PRODUCT);
+  }
+
   @Test
   void gatewaysAndTheLedgerNeverHoldAnEvent() {
     noClasses()

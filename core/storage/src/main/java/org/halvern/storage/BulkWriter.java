@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.halvern.model.Background;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.BulkChunk;
 import org.halvern.storage.bulk.BulkManifest;
@@ -48,7 +49,7 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Their rows lie off the heap, but a large heap shows that the machine has room for them. */
   private static final int PIECES_AT_ONCE =
-      Math.clamp(Runtime.getRuntime().maxMemory() >> 30, WRITERS + 1, 8);
+      Math.clamp(HeapShare.WHOLE.bytes() >> 30, WRITERS + 1, 8);
 
   private final Path folder;
   private final PatientNumbers numbers;
@@ -204,7 +205,7 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Varied details or codes fill the heap, which has room for two such chunks. */
   private int writers() {
-    return open.heapBytes() > Runtime.getRuntime().maxMemory() / 24 ? 1 : WRITERS;
+    return open.heapBytes() > HeapShare.PLAIN_CHUNK.bytes() ? 1 : WRITERS;
   }
 
   private BulkChunk newChunk() {

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.halvern.model.Background;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.PendingSegments;
 import org.halvern.storage.bulk.PreparedRemoval;
@@ -44,7 +45,7 @@ public final class EventStore implements AutoCloseable {
   /** With more tails than this awaiting a flush, a write flushes them itself to bound the heap. */
   private static final int MAX_FULL_TAILS = 4;
 
-  private static final long MAX_FULL_TAIL_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_FULL_TAIL_BYTES = HeapShare.FULL_TAILS.bytes();
 
   private final Path folder;
   private final StoreOptions options;

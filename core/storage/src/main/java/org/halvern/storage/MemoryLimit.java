@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.storage.segment.Segment;
 
@@ -21,14 +22,6 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
   private static final double TIMELINE_BYTES_PER_EVENT = 6.1;
   private static final double LOCATOR_BYTES_PER_ROW = 2.5;
 
-  /** An erasure and a restart each hold most of that a second time. */
-  private static final double PATIENTS_SHARE = 1 / 3.0;
-
-  /** Beside that, so that a full site of even the shortest names can be erased and loaded again. */
-  private static final double ERASED_SHARE = 1 / 8.0;
-
-  private static final double NOTES_SHARE = 1 / 6.0;
-
   /** As measured on whole machines: everything that is outside the heaps. */
   private static final double RESIDENT_BYTES_PER_EVENT = 13.4;
 
@@ -39,14 +32,14 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
 
   /** With the heap of this process, on a machine that nothing else uses. */
   public MemoryLimit(long machineBytes) {
-    this(machineBytes, Runtime.getRuntime().maxMemory(), () -> Long.MAX_VALUE);
+    this(machineBytes, HeapShare.WHOLE.bytes(), () -> Long.MAX_VALUE);
   }
 
   /** In a container, the container's. */
   public static MemoryLimit ofThisMachine() {
     return new MemoryLimit(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        Runtime.getRuntime().maxMemory(),
+        HeapShare.WHOLE.bytes(),
         new AvailableMemory(Path.of("/")));
   }
 
@@ -93,13 +86,14 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
 
   /** The part of their share of the heap that a site's notes of corrections take. */
   public double fullnessByNotes(long notesBytes) {
-    return notesBytes / (NOTES_SHARE * heapBytes);
+    return (double) notesBytes / HeapShare.NOTES.of(heapBytes);
   }
 
   /** The part of the patients' share of the heap that is taken, once so many bytes are added. */
   public double fullness(PatientTable patients, long newBytes) {
-    double apart = Math.min((double) patients.erasedBytes(), ERASED_SHARE * heapBytes);
-    return (patients.heapBytes() - apart + newBytes) / (PATIENTS_SHARE * heapBytes);
+    double apart =
+        (double) Math.min(patients.erasedBytes(), HeapShare.ERASED_PATIENTS.of(heapBytes));
+    return (patients.heapBytes() - apart + newBytes) / HeapShare.PATIENTS.of(heapBytes);
   }
 
   /** Refuses a load whose new patients take this much, if they would not fit. */
@@ -109,7 +103,7 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
           Refusal.Kind.TOO_LARGE,
           ("the site's patients would take more than %d MiB of this replica's heap of %d MiB;"
                   + " give its replicas a larger heap in cluster.yaml")
-              .formatted((long) (PATIENTS_SHARE * heapBytes) >> 20, heapBytes >> 20));
+              .formatted(HeapShare.PATIENTS.of(heapBytes) >> 20, heapBytes >> 20));
     }
   }
 

@@ -2,6 +2,7 @@ package org.halvern.storage;
 
 import java.util.function.LongSupplier;
 import org.halvern.model.Background;
+import org.halvern.model.HeapShare;
 
 /**
  * Sizes that trade memory against speed. No answer and no outcome depends on them.
@@ -55,7 +56,7 @@ public record StoreOptions(
     return new StoreOptions(
         Integer.getInteger("halvern.storage.tailRows", 16_000),
         Integer.getInteger("halvern.storage.segmentRows", 4_000_000),
-        Runtime.getRuntime().maxMemory() / 6,
+        HeapShare.READ_CACHE.bytes(),
         true);
   }
 }

@@ -29,6 +29,7 @@ import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -67,7 +68,7 @@ public final class GatewayNode {
             ledger.definitions()::until,
             census,
             ledger.blurKeys(),
-            FlowSettings.defaults(Runtime.getRuntime().maxMemory() / 2));
+            FlowSettings.defaults(HeapShare.GATEWAY_QUERIES.bytes()));
     gateway.serveCodes(ledger, vocabularies, census);
     new SharedIdsRoute(ledger.snapshots(), directories, ledger.audit(), gateway.memory)
         .addTo(node.http());
@@ -107,8 +108,7 @@ public final class GatewayNode {
     Health health = flow.health();
     node.config().onChange(cluster -> health.reconfigure(cluster.nodes()));
 
-    // The directory has a quarter of the heap to itself, and takes any more from the queries.
-    long ownBytes = Runtime.getRuntime().maxMemory() / 4;
+    long ownBytes = HeapShare.OWN_DIRECTORY.bytes();
     memory =
         memoryBudget(settings.memoryBytes())
             .less(() -> Math.max(0, directories.heapBytes() - ownBytes));

@@ -17,6 +17,7 @@ import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.ReadDirectory;
 import org.halvern.ledger.wire.Result;
 import org.halvern.model.Directory;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Withdrawals;
@@ -41,9 +42,6 @@ final class DirectoryFollower implements Directories, AutoCloseable {
    * to ask another gateway at once.
    */
   private static final long NAMES_AWAITED_PER_MILLI = 100;
-
-  /** The part of the heap that all copies may take together. */
-  private static final double HEAP_SHARE = 0.6;
 
   private record Waiter(
       Snapshot snapshot, Withdrawals withdrawals, CompletableFuture<Directory> caller) {}
@@ -70,7 +68,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   private volatile @Nullable DirectoryCopy successor;
 
   DirectoryFollower(Ledger ledger) {
-    this(ledger, (long) (HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+    this(ledger, HeapShare.DIRECTORY_COPIES.bytes());
   }
 
   DirectoryFollower(Ledger ledger, long mostBytes) {

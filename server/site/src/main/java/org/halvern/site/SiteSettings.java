@@ -1,6 +1,7 @@
 package org.halvern.site;
 
 import java.time.Duration;
+import org.halvern.model.HeapShare;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.StoreOptions;
 
@@ -26,7 +27,7 @@ public record SiteSettings(
     return new SiteSettings(
         StoreOptions.defaults(),
         MemoryLimit.ofThisMachine(),
-        runtime.maxMemory() / 4,
+        HeapShare.LIVE_WRITES.bytes(),
         Math.min(runtime.availableProcessors(), MAX_LOADS_AT_ONCE),
         Duration.ofMinutes(5),
         Duration.ofHours(1));

@@ -8,11 +8,12 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.model.CodeSet;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Vocabulary;
 
 /** See {@link Vocabulary#asWritten}. */
 final class WrittenVocabulary implements Vocabulary {
-  private static final long MOST_REMEMBERED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MOST_REMEMBERED_BYTES = HeapShare.REMEMBERED_CONCEPTS.bytes();
   private static final int BYTES_PER_ENTRY = 500;
 
   private final VocabularyFile file;

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.halvern.model.Cancellation;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 
 /**
@@ -30,7 +31,7 @@ public final class Scratch implements AutoCloseable {
    * One patient's instants of one selector may take this many of a heap's bytes for each of theirs.
    */
   public static final int MOST_INSTANTS =
-      (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 16 / Long.BYTES);
+      (int) Math.min(1 << 28, HeapShare.INSTANTS.bytes() / Long.BYTES);
 
   private static final int KEPT_LONGS = 1 << 19;
   private static final int CORES = Runtime.getRuntime().availableProcessors();

@@ -18,6 +18,7 @@ import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Program;
 import org.halvern.match.plan.Unit;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -27,9 +28,8 @@ public final class PreparedPlan {
   private static final int DEFLATE_FROM_BYTES = 512;
   private static final int BYTES_PER_LISTED_CODE = 12;
 
-  /** Its codes take over twenty times their bytes of the heap, once a store has resolved them. */
   public static final int MOST_RECORD_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 128 << 20);
+      Math.clamp(HeapShare.ONE_PLAN.bytes(), 4 << 20, 128 << 20);
 
   private record Asked(int unit, Ask ask) {}
 
@@ -103,7 +103,7 @@ public final class PreparedPlan {
       throw new Refusal(
           ErrorCode.TOO_COSTLY,
           "the query comes to too many codes for a node's heap of %,d MB, once UNDER is expanded. Narrow it, or give the replicas and gateways more heap"
-              .formatted(Runtime.getRuntime().maxMemory() >> 20));
+              .formatted(HeapShare.WHOLE.bytes() >> 20));
     }
   }
 

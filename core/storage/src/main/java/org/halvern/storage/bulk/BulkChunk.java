@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
 import org.halvern.model.Ranges;
@@ -30,7 +31,7 @@ public final class BulkChunk implements AutoCloseable {
    */
   private static final int MOST_IN_A_GROUP = 1 << 15;
 
-  private static final long MAX_NAME_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_NAME_BYTES = HeapShare.CHUNK_NAMES.bytes();
 
   private final StoreOptions options;
   private final RowBuffer rows = new RowBuffer(1 << 12);

@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.halvern.model.HeapShare;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.SparseColumn;
 import org.halvern.storage.state.Layer;
@@ -35,8 +36,8 @@ public final class CompactionPolicy {
   private static final int ROWS_PER_DROPPABLE_ROW = 8;
   private static final int MAX_MASS_KILLS = 8;
 
-  /** At 12 bytes each, kills may take a twelfth of the heap. */
-  private static final long MAX_KILLS_ON_HEAP = Runtime.getRuntime().maxMemory() / 144;
+  /** At 12 bytes each. */
+  private static final long MAX_KILLS_ON_HEAP = HeapShare.KILLS.bytes() / 12;
 
   public static final Duration SHORT_IDLE_TIME = Duration.ofSeconds(5);
   private static final long ROWS_MERGED_PER_SECOND = 2_000_000;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.halvern.model.Details;
+import org.halvern.model.HeapShare;
 import org.halvern.storage.codec.ByteTable;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.OffHeap;
@@ -20,7 +21,7 @@ public final class RowBuffer implements AutoCloseable {
 
   /** For its series and details. A flush, a merge and loads may each be filling a buffer. */
   public static final long MAX_DICTIONARY_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 10, 96 << 20);
+      Math.min(HeapShare.SEGMENT_DICTIONARIES.bytes(), 96 << 20);
 
   final RowRecords records;
 

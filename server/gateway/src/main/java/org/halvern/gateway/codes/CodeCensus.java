@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.halvern.gateway.notes.NetworkTrends;
 import org.halvern.ledger.Snapshots;
 import org.halvern.match.merge.SiteTotals;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -42,7 +43,7 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   private static final double GROWTH = 1.1;
 
   /** One site may fill half of it, so that its free text does not crowd the others' codes out. */
-  private static final long HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
+  private static final long HEAP_BYTES = Math.min(HeapShare.NETWORK_TOTALS.bytes(), 1 << 30);
 
   /** The totals of a network with no more rows than this are renewed in a fraction of a second. */
   private static final long MOST_ROWS_AWAITED = 1_000_000;

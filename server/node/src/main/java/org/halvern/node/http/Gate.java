@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Authenticator;
@@ -33,7 +34,7 @@ final class Gate {
 
   /** For the bodies of requests whose tokens have yet to be checked. */
   private final MemoryBudget unchecked =
-      new MemoryBudget(Runtime.getRuntime().maxMemory() / 16, CHECK_IS_LATE, Optional.empty());
+      new MemoryBudget(HeapShare.UNCHECKED_BODIES.bytes(), CHECK_IS_LATE, Optional.empty());
 
   private volatile Authenticator issued = (_, _) -> Optional.empty();
 

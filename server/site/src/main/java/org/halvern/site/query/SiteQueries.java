@@ -21,6 +21,7 @@ import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Slice;
 import org.halvern.model.Cancellation;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.NodeContext;
@@ -40,7 +41,7 @@ import org.halvern.storage.StoreView;
 
 /** Serves the rounds of queries on one replica. */
 public final class SiteQueries implements AutoCloseable {
-  private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MEMORY_BYTES = HeapShare.REPLICA_QUERIES.bytes();
 
   /** Each call has a thread, and is charged so that there are no more of them than this. */
   private static final int MOST_CALLS = 1024;

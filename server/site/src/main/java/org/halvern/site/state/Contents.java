@@ -31,6 +31,9 @@ import org.roaringbitmap.RoaringBitmap;
  * A checkpoint and the entries applied since. One thread applies; the public methods are for any.
  */
 public final class Contents {
+  /** An entry is held as it was logged, as decoded, and as the rows that it adds. */
+  private static final long HEAP_PER_ENTRY_BYTE = 3;
+
   /** So that any note fits a report. */
   private static final int ERASED_PER_NOTE = 50_000;
 
@@ -49,6 +52,7 @@ public final class Contents {
   private volatile SiteReport reportable;
   private volatile SiteVersion newestVersion;
   private volatile boolean replaced;
+  private volatile long applyingBytes;
   private final AtomicBoolean isCostlyToReplay = new AtomicBoolean();
 
   /** The size of the staged loads in the newest checkpoint. */
@@ -200,7 +204,21 @@ public final class Contents {
     return replaced;
   }
 
+  /** The heap that the entry being applied takes, on a follower too. */
+  public long applyingBytes() {
+    return applyingBytes;
+  }
+
   List<Verdict> apply(LogEntry entry) throws IOException {
+    applyingBytes = HEAP_PER_ENTRY_BYTE * entry.command().remaining();
+    try {
+      return carryOut(entry);
+    } finally {
+      applyingBytes = 0;
+    }
+  }
+
+  private List<Verdict> carryOut(LogEntry entry) throws IOException {
     Command command = Commands.decode(entry.command());
     long stamp = entry.position();
     if (command.getFormat() > Commands.FIRST_FORMAT && !facts.isUpgraded()) {

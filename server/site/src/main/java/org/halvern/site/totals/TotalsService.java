@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ExecutorService;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
@@ -44,7 +45,7 @@ public final class TotalsService implements AutoCloseable {
     if (!wanted.getSite().equals(site) || !views.isServing() || call.isCancelled()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica cannot list that site's codes");
     }
-    long heapBytes = Math.min(wanted.getHeapBytes(), Runtime.getRuntime().maxMemory() / 8);
+    long heapBytes = Math.min(wanted.getHeapBytes(), HeapShare.SITE_TOTALS.bytes());
     return listings.at(
         SiteCalls.decode(wanted.getVersion()), heapBytes, Deadline.after(MOST_WAIT_FOR_LIST));
   }

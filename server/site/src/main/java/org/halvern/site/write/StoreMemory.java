@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.node.Problem;
 import org.halvern.node.work.MemoryBudget;
@@ -52,25 +53,23 @@ public final class StoreMemory {
 
   /**
    * What large writes, queries and loads share. Their own limits, with those of the patients and
-   * notes, come to more than the heap. The rest is for entries being applied, and for small work.
+   * notes, come to more than the heap.
    */
   public static MemoryBudget forLargeWork(MemoryLimit limit, Supplier<Contents> contents) {
     return new MemoryBudget(
-            limit.heapBytes() / 3 * 2,
+            HeapShare.REPLICA_ACCOUNT.of(limit.heapBytes()),
             "other large requests fill this replica's heap; try again shortly",
             Optional.empty())
         .less(
             weighing(contents, all -> all.store().patients().heapBytes() + all.notes().heapBytes()))
         // A flush builds dictionaries that are as large as its tail.
-        .lessForNow(weighing(contents, all -> 2 * all.store().fullTailBytes()));
+        .lessForNow(
+            weighing(contents, all -> 2 * all.store().fullTailBytes() + all.applyingBytes()));
   }
 
-  /**
-   * A merge takes what large work leaves, so it neither refuses a request nor crowds the heap. It
-   * always gets enough to make segments of a fair size.
-   */
+  /** A merge takes what large work leaves, so it neither refuses a request nor crowds the heap. */
   public static long forMerge(MemoryLimit limit, MemoryBudget largeWork) {
-    return Math.max(limit.heapBytes() / 32, largeWork.spareLargeBytes());
+    return Math.max(HeapShare.LEAST_FOR_A_MERGE.of(limit.heapBytes()), largeWork.spareLargeBytes());
   }
 
   private static LongSupplier weighing(

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.VariantNumbers;
 import org.halvern.node.Deadline;
@@ -22,12 +23,6 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class VariedLoads {
   private static final long HEAP_BYTES_PER_TURN = 384 << 20;
-
-  /** A load needs a turn once its variants take this part of the heap. */
-  private static final int VARIED_PART = 32;
-
-  /** The names of two chunks take at most this part of the heap. */
-  private static final int NAMES_PART = 8;
 
   /** A chunk's series, its draft when it is written, and its place in the segment's tables. */
   private static final int HEAP_BYTES_PER_CODE = 400;
@@ -51,8 +46,8 @@ final class VariedLoads {
             MOST_HELD_BYTES,
             turns,
             Comparators.min(patience, MemoryBudget.SENT_AGAIN_WITHIN));
-    variedBytes = heapBytes / VARIED_PART;
-    mostNameBytes = heapBytes / NAMES_PART;
+    variedBytes = HeapShare.PLAIN_LOAD.of(heapBytes);
+    mostNameBytes = 2 * HeapShare.CHUNK_NAMES.of(heapBytes);
     this.patience = patience;
   }
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +53,7 @@ import org.halvern.storage.StoreView;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -75,6 +77,22 @@ class SiteStateTest {
   @AfterEach
   void stop() {
     state.close();
+  }
+
+  @Test
+  @Timeout(120)
+  void anEntryCountsAgainstTheHeapWhileItIsApplied() throws Exception {
+    var applying = new FutureTask<>(() -> apply(writes(write(event("e1", 1, "p1")))));
+    synchronized (state.contents().store().patients()) { // Holds its new patient up.
+      Thread.startVirtualThread(applying);
+      while (state.contents().applyingBytes() == 0) {
+        Thread.sleep(1);
+      }
+      assertThat(applying).isNotDone();
+    }
+
+    assertThat(applying.get()).hasSize(1);
+    assertThat(state.contents().applyingBytes()).isZero();
   }
 
   @Test

@@ -55,7 +55,7 @@ A thread that gets a third of a core needs about 4 s for that. A new process als
 | Without the optimizing compiler, as the checker had always run it | 1.3 | 1.85 |
 | That, with a cache for queries alone | 0.7 | 1.3 |
 
-A second cache would help only where someone has prepared it, so it was not built. The command now asks two gateways for `/ready`, and begins at the first that passes. So it pays the timers only for a fault that begins in the moment between. It sets up no TLS for a plain cluster.
+A second cache would help only where someone has prepared it, so it was not built. The command now asks two gateways for `/ready`, and begins at the first that passes. So it pays the timers only for a fault that begins in the moment between. It sets up no TLS for a plain cluster, and does without that compiler unless it lists patients.
 The seed's slowest call of the command then took 2.9 s, with no cache and 3.4 runnable threads a core. CI runs the three traps at a gateway.
 
 ## What remains

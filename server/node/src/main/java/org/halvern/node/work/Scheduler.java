@@ -6,6 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.halvern.model.Background;
@@ -48,9 +49,13 @@ public final class Scheduler implements AutoCloseable {
   /** A run that takes this much longer than on idle cores has met more than a slow wake-up. */
   private static final long NOTICED_WAIT_NANOS = 2_000_000;
 
+  /** Each offer that another heavy thread takes costs a refill of the core's cache. */
+  private static final long YIELD_EVERY_NANOS = 500_000;
+
   private final int cores;
   private final BackgroundShare share;
   private final Background background;
+  private volatile long lightWorkExpectedUntil = System.nanoTime();
   private final Lane light = new Lane("slice-", Thread.NORM_PRIORITY);
   private final Lane heavy = new Lane("heavy-slice-", Thread.MIN_PRIORITY);
 
@@ -83,8 +88,8 @@ public final class Scheduler implements AutoCloseable {
   public final class Job {
     private final Priority priority;
     private final BooleanSupplier cancelled;
-    private long spentNanos;
-    private long waitedNanos;
+    private final AtomicLong spentNanos = new AtomicLong();
+    private final AtomicLong waitedNanos = new AtomicLong();
 
     private Job(Priority priority, BooleanSupplier cancelled) {
       this.priority = priority;
@@ -104,10 +109,13 @@ public final class Scheduler implements AutoCloseable {
       }
       Batch batch = new Batch(this, isHeavy() ? heavy : light, count, slice);
       long start = System.nanoTime();
+      if (batch.lane == light) {
+        lightWorkExpectedUntil = start + BackgroundShare.MEMORY_NANOS;
+      }
       if (count == 0) {
         return;
-      } else if (claimInline(batch)) {
-        runTurn(batch);
+      } else if (batch.lane == light && claimInline(batch)) {
+        runTurn(batch, () -> {});
         releaseInline();
       }
       if (!batch.ended.isDone()) {
@@ -125,9 +133,7 @@ public final class Scheduler implements AutoCloseable {
 
     /** The core time that this job's slices have had. */
     public long spentNanos() {
-      synchronized (Scheduler.this) {
-        return spentNanos;
-      }
+      return spentNanos.get();
     }
 
     /**
@@ -135,9 +141,7 @@ public final class Scheduler implements AutoCloseable {
      * machine count as much as other jobs do.
      */
     public long waitedNanos() {
-      synchronized (Scheduler.this) {
-        return waitedNanos;
-      }
+      return waitedNanos.get();
     }
 
     private void noteWait(long start, long leastNanos) {
@@ -145,9 +149,7 @@ public final class Scheduler implements AutoCloseable {
       if (waited > NOTICED_WAIT_NANOS + leastNanos / 4) {
         share.queryWaited();
       }
-      synchronized (Scheduler.this) {
-        waitedNanos += waited;
-      }
+      waitedNanos.addAndGet(waited);
     }
 
     private long rank() {
@@ -155,7 +157,7 @@ public final class Scheduler implements AutoCloseable {
     }
 
     private long unexplainedNanos() {
-      return Math.max(0, spentNanos - priority.costNanos());
+      return Math.max(0, spentNanos() - priority.costNanos());
     }
 
     private boolean isHeavy() {
@@ -163,7 +165,10 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  /** Its list and count are guarded by the scheduler, like the mutable fields of every batch. */
+  /**
+   * It guards its list and count, and the mutable fields of its batches. Light work must not share
+   * a lock with threads that may get no core.
+   */
   private static final class Lane {
     final ExecutorService threads;
     final List<Batch> runnable = new ArrayList<>();
@@ -220,27 +225,34 @@ public final class Scheduler implements AutoCloseable {
   }
 
   /** Saves two thread wake-ups, which cost as much as a light request, when a core is free. */
-  private synchronized boolean claimInline(Batch batch) {
-    boolean small = batch.count <= MOST_INLINE_SLICES && batch.job.spentNanos <= INLINE_LIMIT_NANOS;
-    if (batch.lane != light || light.busyCores == cores || !(small || batch.count >= MANY_SLICES)) {
-      return false;
+  private boolean claimInline(Batch batch) {
+    synchronized (light) {
+      boolean small =
+          batch.count <= MOST_INLINE_SLICES && batch.job.spentNanos() <= INLINE_LIMIT_NANOS;
+      if (light.busyCores == cores || !(small || batch.count >= MANY_SLICES)) {
+        return false;
+      }
+      light.busyCores++;
+      batch.running++;
+      return true;
     }
-    light.busyCores++;
-    batch.running++;
-    return true;
   }
 
-  private synchronized void releaseInline() {
-    light.busyCores--;
-    startCoreIfUseful(light);
+  private void releaseInline() {
+    synchronized (light) {
+      light.busyCores--;
+      startCoreIfUseful(light);
+    }
   }
 
-  private synchronized void submit(Batch batch) {
-    if (batch.lane.threads.isShutdown()) {
-      throw new CancellationException("the node is stopping");
+  private void submit(Batch batch) {
+    synchronized (batch.lane) {
+      if (batch.lane.threads.isShutdown()) {
+        throw new CancellationException("the node is stopping");
+      }
+      batch.lane.runnable.add(batch);
+      startCoreIfUseful(batch.lane);
     }
-    batch.lane.runnable.add(batch);
-    startCoreIfUseful(batch.lane);
   }
 
   private void startCoreIfUseful(Lane lane) {
@@ -251,17 +263,44 @@ public final class Scheduler implements AutoCloseable {
   }
 
   private void work(Lane lane) {
+    Runnable giveWay = lane == heavy ? new Yielding() : () -> {};
     Batch batch;
     while ((batch = claim(lane)) != null) {
-      runTurn(batch);
+      runTurn(batch, giveWay);
+      giveWay.run();
     }
   }
 
-  private void runTurn(Batch batch) {
+  /**
+   * Linux lets even a thread of the lowest priority keep its core for some milliseconds, and a
+   * light query is handed from thread to thread a dozen times. So a heavy thread keeps offering its
+   * core.
+   */
+  private final class Yielding implements Runnable {
+    private long lastOffer = System.nanoTime();
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+    public void run() {
+      long now = System.nanoTime();
+      if (now - lastOffer > YIELD_EVERY_NANOS && now - lightWorkExpectedUntil < 0) {
+        Thread.yield();
+        lastOffer = System.nanoTime();
+      }
+    }
+  }
+
+  private void runTurn(Batch batch, Runnable atEachCheck) {
     Throwable failure = null;
     long nanos = 0;
     try {
-      nanos = batch.meter.run(batch.job.cancelled, batch::takeTurn);
+      nanos =
+          batch.meter.run(
+              () -> {
+                atEachCheck.run();
+                return batch.job.cancelled.getAsBoolean();
+              },
+              batch::takeTurn);
     } catch (Throwable thrown) {
       failure = thrown;
     }
@@ -272,38 +311,42 @@ public final class Scheduler implements AutoCloseable {
    * The batch whose turn it is, or null after giving the core up. Each core wakes at most one more,
    * so a batch that is over in microseconds does not wake them all.
    */
-  private synchronized @Nullable Batch claim(Lane lane) {
-    List<Batch> runnable = lane.runnable;
-    Batch best = null;
-    for (int i = runnable.size() - 1; i >= 0; i--) {
-      Batch batch = runnable.get(i);
-      if (batch.isHandedOut()) {
-        runnable.remove(i);
-      } else if (batch.job.cancelled.getAsBoolean()) {
-        stop(batch, new CancellationException());
-      } else if (best == null || batch.job.rank() - best.job.rank() <= 0) {
-        best = batch;
+  private @Nullable Batch claim(Lane lane) {
+    synchronized (lane) {
+      List<Batch> runnable = lane.runnable;
+      Batch best = null;
+      for (int i = runnable.size() - 1; i >= 0; i--) {
+        Batch batch = runnable.get(i);
+        if (batch.isHandedOut()) {
+          runnable.remove(i);
+        } else if (batch.job.cancelled.getAsBoolean()) {
+          stop(batch, new CancellationException());
+        } else if (best == null || batch.job.rank() - best.job.rank() <= 0) {
+          best = batch;
+        }
       }
+      if (best == null) {
+        lane.busyCores--;
+        return null;
+      }
+      best.running++;
+      if (runnable.size() > 1 || best.needsAnotherCore()) {
+        startCoreIfUseful(lane);
+      }
+      return best;
     }
-    if (best == null) {
-      lane.busyCores--;
-      return null;
-    }
-    best.running++;
-    if (runnable.size() > 1 || best.needsAnotherCore()) {
-      startCoreIfUseful(lane);
-    }
-    return best;
   }
 
-  private synchronized void finish(Batch batch, long nanos, @Nullable Throwable failure) {
-    batch.job.spentNanos += nanos;
-    batch.spentNanos += nanos;
-    batch.running--;
-    if (failure != null) {
-      stop(batch, failure);
-    } else if (batch.running == 0 && batch.isHandedOut()) {
-      batch.ended.complete(true);
+  private void finish(Batch batch, long nanos, @Nullable Throwable failure) {
+    synchronized (batch.lane) {
+      batch.job.spentNanos.addAndGet(nanos);
+      batch.spentNanos += nanos;
+      batch.running--;
+      if (failure != null) {
+        stop(batch, failure);
+      } else if (batch.running == 0 && batch.isHandedOut()) {
+        batch.ended.complete(true);
+      }
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.DirectoryPages;
 import org.halvern.ledger.wire.DirectoryPlace;
@@ -126,11 +125,13 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   @Override
   public long heapBytes() {
-    return Stream.of(copy, previous, successor)
-        .filter(Objects::nonNull)
-        .distinct()
-        .mapToLong(DirectoryCopy::heapBytes)
-        .sum();
+    // Every reply of a site asks this.
+    DirectoryCopy now = copy;
+    DirectoryCopy before = previous;
+    DirectoryCopy next = successor;
+    return now.heapBytes()
+        + (before.equals(now) ? 0 : before.heapBytes())
+        + (next == null || next.equals(now) ? 0 : next.heapBytes());
   }
 
   @Override

@@ -47,7 +47,7 @@ final class Batch<R> {
 
   /** Any beyond {@code atOnce} each take the turn of one that has finished. */
   void start(int atOnce) {
-    hedger.earn(requests.size());
+    hedger.earn(requests);
     while (started < Math.min(atOnce, requests.size())) {
       requests.get(started++).start();
     }

@@ -2,6 +2,7 @@ package org.halvern.gateway.flow;
 
 import java.util.Map;
 import java.util.Set;
+import org.halvern.node.work.Priority;
 
 /**
  * What the flow control knows of a query.
@@ -22,6 +23,15 @@ public record Demand(
     Set<String> goneSites) {
   long allPatients() {
     return patients.values().stream().mapToLong(count -> count).sum();
+  }
+
+  /** As a {@link Priority} states it. */
+  long scaledCost() {
+    return (long) (costNanos / FlowSettings.scaleOf(allPatients()));
+  }
+
+  boolean isHeavy() {
+    return scaledCost() >= Priority.HEAVY_COST_NANOS;
   }
 
   /** It is lower for an older snapshot of those sites. */

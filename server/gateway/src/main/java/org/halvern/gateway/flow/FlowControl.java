@@ -56,6 +56,12 @@ public final class FlowControl {
     reportTo(metrics);
     health.reconfigure(nodes);
     loop.after(0, health::tick);
+    loop.after(FlowSettings.TICK, this::gaugeCapacity);
+  }
+
+  private void gaugeCapacity() {
+    loop.after(FlowSettings.TICK, this::gaugeCapacity);
+    admission.capacity.tickEnded(admission.queued() > 0 || load.takeBacklog());
   }
 
   public Health health() {
@@ -77,12 +83,14 @@ public final class FlowControl {
               demand.patients().keySet().stream()
                   .mapToInt(site -> health.replicas(site).size())
                   .reduce(1, Math::max);
-          int count = settings.partsFor(demand, gateways, replicas);
           admission.enter(
               demand,
-              settings.placesFor(demand, count),
+              settings.placesFor(demand, settings.partsFor(demand, gateways, replicas)),
               outcome,
-              place -> new Supervisor<>(this, demand, count, place, sender, outcome).start());
+              place -> {
+                int count = settings.partsAtStart(demand, gateways, replicas, admission.queued());
+                new Supervisor<>(this, demand, count, place, sender, outcome).start();
+              });
         });
     return outcome;
   }
@@ -107,8 +115,7 @@ public final class FlowControl {
             .register(metrics);
       }
     }
-    Gauge.builder("halvern.gateway.places", () -> loop.read(admission.limit::places))
-        .register(metrics);
+    Gauge.builder("halvern.gateway.places", () -> loop.read(admission::places)).register(metrics);
     Gauge.builder("halvern.gateway.sites.wait.seconds", () -> loop.read(load::recentWait) / 1e9)
         .register(metrics);
   }

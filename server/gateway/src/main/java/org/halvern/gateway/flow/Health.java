@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.halvern.node.config.HostConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class Health {
   private final Pinger pinger;
   private final String self;
   private final Map<String, Long> lastFailed = new HashMap<>();
+  private final Map<HostConfig, HostLag> hosts = new HashMap<>();
   private Map<NodeConfig, Peer> peers = Map.of();
   private Map<String, List<Peer>> replicas = Map.of();
 
@@ -71,6 +73,7 @@ public final class Health {
           Map<NodeConfig, Peer> known = peers;
           peers = new LinkedHashMap<>();
           replicas = new LinkedHashMap<>();
+          hosts.clear();
           // A gateway that has been taken out of the configuration still merges its own parts.
           Stream<NodeConfig> own = known.keySet().stream().filter(node -> node.name().equals(self));
           boolean named = nodes.stream().anyMatch(node -> node.name().equals(self));
@@ -81,6 +84,7 @@ public final class Health {
               peers.put(node, peer);
             }
             if (node.role() == Role.SITE) {
+              peer.host = hosts.computeIfAbsent(node.host(), _ -> new HostLag());
               replicas.computeIfAbsent(node.requireSite(), _ -> new ArrayList<>()).add(peer);
             }
           }
@@ -183,6 +187,7 @@ public final class Health {
         ping(peer);
       }
     }
+    hosts.values().forEach(HostLag::fade);
     replicas.keySet().forEach(this::reviewDetours);
   }
 

@@ -1,8 +1,10 @@
 package org.halvern.gateway.flow;
 
+import static org.halvern.gateway.flow.FlowSettings.HEDGES_OF_A_NODE;
 import static org.halvern.gateway.flow.FlowSettings.HEDGE_BATCHES;
 import static org.halvern.gateway.flow.FlowSettings.HEDGE_SHARE;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -43,14 +45,23 @@ final class Hedger {
     this.counter = counter;
   }
 
-  void earn(int requests) {
+  void earn(List<? extends HedgedRequest<?>> batch) {
+    for (HedgedRequest<?> request : batch) {
+      for (Peer peer : request.group) {
+        peer.hedges = Math.min(peer.hedges + HEDGE_SHARE / request.group.size(), HEDGES_OF_A_NODE);
+      }
+    }
+    int requests = batch.size();
     largestBatch = Math.max(largestBatch, requests);
     hedges = Math.min(hedges + HEDGE_SHARE * requests, HEDGE_SHARE * HEDGE_BATCHES * largestBatch);
   }
 
-  boolean trySpend() {
-    boolean allowed = hedges >= 1;
-    hedges -= allowed ? 1 : 0;
-    return allowed;
+  boolean trySpend(Peer spare) {
+    if (hedges < 1 || spare.hedges < 1) {
+      return false;
+    }
+    hedges--;
+    spare.hedges--;
+    return true;
   }
 }

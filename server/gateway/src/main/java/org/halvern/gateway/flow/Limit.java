@@ -23,17 +23,10 @@ final class Limit {
     return places;
   }
 
-  /** Returns whether the wait was too long. */
-  boolean waited(long nanos) {
-    boolean tooLong = nanos * places > (double) TARGET_WAIT * usualPlaces;
-    if (tooLong) {
-      lower();
-    }
-    return tooLong;
-  }
-
   void roundEnded(long waitNanos, boolean hasQueue) {
-    if (!waited(waitNanos)) {
+    if (waitNanos * places > (double) TARGET_WAIT * usualPlaces) {
+      lower();
+    } else {
       places += hasQueue || places < usualPlaces ? LIMIT_RISE : -LIMIT_RISE;
     }
   }

@@ -10,12 +10,21 @@ final class Load {
   private final Loop loop;
   private long longestWait;
   private long seen;
+  private boolean hadBacklog;
 
   Load(Loop loop) {
     this.loop = loop;
   }
 
+  /** Whether work has waited long since this was last asked. */
+  boolean takeBacklog() {
+    boolean was = hadBacklog;
+    hadBacklog = false;
+    return was;
+  }
+
   void waited(long nanos) {
+    hadBacklog |= nanos > TARGET_WAIT / 2;
     if (nanos >= recentWait()) {
       longestWait = nanos;
       seen = loop.now();

@@ -48,9 +48,13 @@ public final class Rounds {
   private final Assignment assignment;
   private final Map<String, Integer> patients;
   private final double allPatients;
+  private final double scale;
   private final Consumer<Progress> progress;
   private volatile Priority priority;
   private long provenCost;
+
+  /** The longest since the last round. Each round moves the limit once. */
+  private long mergeWait;
 
   /** In this round, whose waits then say nothing of the load. */
   private boolean metFailure;
@@ -69,6 +73,9 @@ public final class Rounds {
     loop = flow.loop;
     priority = assignment.priority();
     allPatients = patients.values().stream().mapToDouble(count -> 1 + count).sum();
+    scale = FlowSettings.scaleOf(allPatients);
+    long guess = (long) (scale * assignment.priority().costNanos() / assignment.parts());
+    loop.run(() -> flow.admission.capacity.partBegan(guess));
   }
 
   /** It falls once the query proves costlier than was guessed. */
@@ -81,13 +88,13 @@ public final class Rounds {
     loop.run(
         () -> {
           flow.load.waited(nanos);
-          var _ = flow.admission.limit.waited(nanos);
+          mergeWait = Math.max(mergeWait, nanos);
         });
   }
 
   /** The merge has been refused memory, so fewer queries must run. */
   public void ranShortOfMemory() {
-    loop.run(flow.admission.limit::lower);
+    loop.run(flow.admission::lowerLimits);
   }
 
   /**
@@ -101,7 +108,9 @@ public final class Rounds {
     loop.run(
         () -> {
           long cost = assignment.parts() * (provenCost + COST_OF_A_REQUEST_BYTE * requestBytes);
-          priority = new Priority(priority.startNanos(), Math.max(priority.costNanos(), cost));
+          priority =
+              new Priority(
+                  priority.startNanos(), Math.max(priority.costNanos(), (long) (cost / scale)));
           Batch<R> batch =
               new Batch<>(
                   flow.calls,
@@ -132,7 +141,7 @@ public final class Rounds {
             replicas,
             far ? assignment.part() : 0,
             share,
-            (long) (share * now.costNanos() / replicas.size() / CORES_OF_A_NODE),
+            (long) (share * scale * now.costNanos() / replicas.size() / CORES_OF_A_NODE),
             (node, first, news) ->
                 sender.send(
                     node, new Call(site, now, first && replicas.size() > 1, unasked), news));
@@ -191,18 +200,22 @@ public final class Rounds {
       // Not the longest, which is one machine's trouble and no reason to start fewer queries.
       long wait = waits[(waits.length - 1) * 9 / 10];
       flow.load.waited(wait);
-      flow.admission.roundEnded(wait);
+      flow.admission.roundEnded(Math.max(wait, mergeWait), priority.isHeavy());
     }
     metFailure = false;
+    mergeWait = 0;
     Map<String, R> replies = new HashMap<>();
     for (int i = 0; i < sites.size(); i++) {
       HedgedRequest<R> request = batch.requests.get(i);
       replies.put(sites.get(i), request.reply());
       provenCost += request.reply().coreNanos();
+      flow.admission.capacity.sitesSpent(request.reply().coreNanos());
       // A heavy query's calls wait by design.
       if (!priority.isHeavy()) {
         long lag = Math.clamp(waited(request) - waits[waits.length / 2], 0, TICK);
-        requireNonNull(request.answeredBy).lagged(lag);
+        Peer replica = requireNonNull(request.answeredBy);
+        replica.lagged(lag);
+        replica.host.add(lag);
       }
     }
     loop.outside(() -> result.complete(replies));

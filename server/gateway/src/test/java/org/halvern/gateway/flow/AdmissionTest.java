@@ -61,7 +61,7 @@ class AdmissionTest {
 
   private void endRounds(int count, long waitNanos) {
     for (int i = 0; i < count; i++) {
-      loop.run(() -> admission.roundEnded(waitNanos));
+      loop.run(() -> admission.roundEnded(waitNanos, /* heavy= */ false));
     }
   }
 
@@ -205,17 +205,52 @@ class AdmissionTest {
     assertThat(newcomer.isRefused()).isTrue();
   }
 
+  /** Parts cost twice their guess, and a backlog is worked off at one heavy query in 2.5 s. */
+  private void learnCapacity() {
+    for (long passed = 0; passed < 20 * SECOND; passed += FlowSettings.TICK) {
+      long guess = HEAVY / (2500 * MS / FlowSettings.TICK);
+      admission.capacity.partBegan(guess);
+      admission.capacity.sitesSpent(2 * guess);
+      admission.capacity.tickEnded(/* busy= */ true);
+      admission.capacity.tickEnded(/* busy= */ false);
+    }
+  }
+
   @Test
-  void aHeavyQueryThatWouldStartTooLateIsRefusedOnceThePaceIsKnown() {
-    endRounds(100, 8 * SECOND);
-    List<Query> queries = enter(6, "t", HEAVY);
+  void aHeavyQueryThatWouldEndTooLateIsRefusedWithinASecond() {
+    learnCapacity();
+    enter(PLACES, "t", HEAVY);
+    List<Query> queued = enter(3, "t", HEAVY);
     Query patient = new Query("t", HEAVY, 60 * SECOND);
-    time.pass(6 * SECOND);
-    queries.getFirst().end();
-    // Two have started in 6 s, so the other four would start in 0, 3, 6 and 9 s, with 3 s left.
-    assertThat(queries).filteredOn(Query::isRefused).containsExactly(queries.getLast());
-    assertThat(((Refusal) queries.getLast().outcome.exceptionNow()).body())
-        .containsEntry("retryAfterMs", 9000L);
+    time.pass(SECOND - MS);
+
+    // The last would end after 7.5 s, which is too near its limit.
+    assertThat(queued).filteredOn(Query::isRefused).containsExactly(queued.getLast());
+    assertThat(((Refusal) queued.getLast().outcome.exceptionNow()).body())
+        .containsEntry("retryAfterMs", 5000L);
     assertThat(patient.isRefused()).isFalse();
+    assertThat(enter("t", HEAVY).isRefused()).as("a latecomer, at once").isTrue();
+    assertThat(enter("t", LIGHT).hasStarted()).isTrue();
+  }
+
+  @Test
+  void theWaitsOfHeavyQueriesTakeNoPlacesFromLightOnes() {
+    for (int i = 0; i < 100; i++) {
+      loop.run(() -> admission.roundEnded(8 * SECOND, /* heavy= */ true));
+    }
+
+    assertThat(enter(2, "t", HEAVY)).filteredOn(Query::hasStarted).hasSize(1);
+    assertThat(enter(PLACES, "t", LIGHT)).allMatch(Query::hasStarted);
+  }
+
+  @Test
+  void theSameQueriesAreHeavyInAnyLargeNetwork() {
+    for (int patients : List.of(40_000_000, 450_000_000)) {
+      for (int eventsRead : List.of(10, 50)) {
+        long cost = FlowSettings.costOf(patients, eventsRead, 0);
+        var demand = new Demand("t", cost, 0, SECOND, Map.of("a", patients), Map.of(), Set.of());
+        assertThat(new Priority(0, demand.scaledCost()).isHeavy()).isEqualTo(eventsRead == 50);
+      }
+    }
   }
 }

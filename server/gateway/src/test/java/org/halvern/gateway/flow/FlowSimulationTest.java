@@ -155,6 +155,42 @@ class FlowSimulationTest {
   }
 
   @Test
+  void aMachineThatIsAlwaysALittleLateIsPassedOver() {
+    useTwoGateways(Traffic.Mix.USUAL, 15, 7);
+    List<SimulatedNode> late = network.siteMachines.getLast().nodes;
+    late.forEach(node -> node.replyNanos = 18 * SimulatedTime.MS);
+    askInTurn(30);
+    int before = requestsAt(late);
+
+    askInTurn(30);
+
+    assertThat(before).isPositive();
+    assertThat(requestsAt(late) - before).isLessThan(before / 2);
+  }
+
+  /** At full size, that kept the three machines of some sites full while the others waited. */
+  @Test
+  void aSiteThatIsSlowOnEveryReplicaIsNotAskedEverythingTwice() {
+    useTwoGateways(Traffic.Mix.USUAL, 15, 7);
+    network.replicas(SITE).forEach(node -> node.replyNanos = SECOND / 5);
+    askInTurn(60);
+
+    assertThat(requestsAt(network.replicas(SITE)))
+        .isLessThan(requestsAt(network.replicas("s8")) * 5 / 4);
+  }
+
+  private void askInTurn(int queries) {
+    for (int i = 0; i < queries; i++) {
+      network.submit(network.gateways.getFirst(), "t", PLAIN);
+      network.time.pass(SECOND);
+    }
+  }
+
+  private static int requestsAt(List<SimulatedNode> nodes) {
+    return nodes.stream().mapToInt(node -> node.requests).sum();
+  }
+
+  @Test
   void threeMachinesBecomeFar() {
     network.time.after(
         2 * SECOND, () -> network.replicas(SITE).forEach(node -> node.machine.delay = SECOND / 2));
@@ -226,6 +262,18 @@ class FlowSimulationTest {
     // The everyday replies alone fill the links for about 3 s, so not all can come sooner.
     assertThat(results.everyday().millis(0.5)).isLessThan(3000);
     assertThat(results.everyday().millis(1)).isLessThan(6000);
+  }
+
+  @Test
+  void mostWideQueriesThatABurstHasNoTimeForAreRefusedWithinASecond() {
+    useTwoGateways(Traffic.Mix.COSTLY, 15, 7);
+    traffic.run(USUAL_RATE / 4, 2 * SECONDS);
+    traffic.finish("before a burst");
+    traffic.burst(100);
+    Traffic.Results refused = traffic.finish("a costly burst").wide().refused();
+
+    assertThat(refused.count()).isGreaterThan(8);
+    assertThat(refused.millis(0.75)).isLessThan(1000);
   }
 
   /** As at full size, where no round ended for seconds, every query started, and all missed. */

@@ -21,12 +21,12 @@ ABANDONED = -2
 OPEN = 1 << 62
 """The end of a span that never ends."""
 FEATURES = [
-    *("details", "spans", "exits", "sources", "waits", "sites", "values"),
+    *("details", "spans", "exits", "sources", "waits", "days", "sites", "values"),
     *("error-codes", "private-certain-members", "blurring", "further-counts", "can-be-finished"),
 ]
 """What the first release lacks. `details` are ends, tags and bounds, `spans` are `END OF` and `DURING`, `waits` is
 `waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Releases up to 0.3.0 lack `can-be-finished`,
-and the queries about `sites` and `values`."""
+and the queries about `days`, `sites` and `values`."""
 
 Json = dict[str, Any]
 

@@ -5,12 +5,12 @@ selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: since | u
          | {op: at, of, site} | {op: converting, of, factor, plus}
 pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of} | {op: completion, of}
          | {op: sequence, steps: [{gap, of, guards: [guard]}], within}
-         | {op: periods, of, exits: [exit], joined, clipped}
+         | {op: periods, of, exits: [exit], joined, clipped} | {op: today}
 guard    = {of, least, most, side, range} | {age, sign, by_year} | {during, negated, range}
          | {of, least, most, side, range, where, counts_sites, change: {way, sign, amount}}
 exit     = {offset, from_end} | {end_of} | {next}
 cohort   = pattern | {op: and, of, negated}
-query    = cohort | {op: by-day, of}
+query    = cohort | {op: by-day, of} | {op: by-day, of, as_of, reports: [{guard} | {outcome}]}
 A gap or range is [least, most] in seconds, and `most` may be null. A unit may be null, or `*` for any.
 """
 
@@ -145,6 +145,11 @@ def codes_in(tree: object) -> Iterator[str]:
 
 def text_of(tree: Json) -> str:
     match tree["op"]:
+        case "by-day" if "as_of" in tree:
+            reports = "".join(f' REPORT {_report(each)} CALLED "{name}";' for name, each in enumerate(tree["reports"]))
+            return f'BY DAY; AS OF "{iso(tree["as_of"])[:10]}"; {text_of(tree["of"])};{reports}'
+        case "today":
+            return "TODAY"
         case "by-day":
             return f"BY DAY; {text_of(tree['of'])}"
         case "code":
@@ -193,6 +198,12 @@ def text_of(tree: Json) -> str:
 
 def _atom(tree: Json) -> str:
     return text_of(tree) if tree["op"] == "code" else f"({text_of(tree)})"
+
+
+def _report(report: Json) -> str:
+    if "outcome" in report:
+        return f"TIME TO {_atom(report['outcome'])}"
+    return _step({"gap": None, "of": {"op": "today"}, "guards": [report["guard"]]}).removeprefix("(TODAY) AND ")
 
 
 def _exit(way: Json) -> str:

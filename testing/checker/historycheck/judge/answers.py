@@ -13,6 +13,7 @@ from .counts import is_refused_as_rare, shows
 from .eras import was_cut_off
 from .incomplete import IncompleteJudge
 from .rarity import Rarity, units_in
+from .reports import report_faults
 from .snapshots import in_order
 from .visibility import Visibility, exported_events
 
@@ -168,6 +169,9 @@ class AnswerJudge:
                 yield f"index instants differ: {sorted(index.items() ^ exact.items())[:4]}"
         if "periods" in answer.options:
             yield from self._check_periods(body.get("periods", []), tree)
+        if tree.get("reports"):
+            self._counts["exact answers with reports"] += 1
+            yield from report_faults(answer, tree["reports"], self._contents.reports(tree).values())
         if "attrition" in answer.options:
             expected = [len(self._contents.cohort(stage)) for stage in attrition_stages(tree)]
             shown = [row["count"] for row in body.get("attrition", [])]

@@ -22,6 +22,7 @@ class Timeline:
     descendants: Mapping[str, Sequence[str]] = field(default_factory=dict)
     partial: bool = False
     """A missing site may hold anything more, so only matches that no further event could undo are found."""
+    today: int = OPEN
     _found: dict[int, tuple[Json, set[int]]] = field(default_factory=dict)
     """Each selector's instants. Holding the selector keeps its id from being reused."""
 
@@ -33,7 +34,7 @@ class Timeline:
         if not self.partial:
             return self.holds(cohort)
         if cohort["op"] == "by-day":
-            return self._by_day().may_hold(cohort["of"])
+            return self._by_day(cohort).may_hold(cohort["of"])
         if cohort["op"] == "and":
             subtracted = [each for each, negated in _signed(cohort) if negated]
             return not any(map(self.holds, subtracted))
@@ -42,7 +43,7 @@ class Timeline:
     def index(self, cohort: Json) -> int | None:
         """The earliest start of the leftmost pattern, or None for a patient outside the cohort."""
         if cohort["op"] == "by-day":
-            return self._by_day().index(cohort["of"])
+            return self._by_day(cohort).index(cohort["of"])
         if cohort["op"] == "and":
             if any(self.may_hold(each) if negated else not self.holds(each) for each, negated in _signed(cohort)):
                 return None
@@ -52,7 +53,7 @@ class Timeline:
     def periods(self, query: Json) -> list[Match]:
         """In order and apart. An open one ends at `OPEN`."""
         if query["op"] == "by-day":
-            return self._by_day().periods(query["of"])
+            return self._by_day(query).periods(query["of"])
         if self.partial:
             return []
         starts = {start for start, _ in self._matches(query["of"])}
@@ -61,6 +62,19 @@ class Timeline:
         least, most = query["clipped"] or (-OPEN, OPEN)
         joined = _united((span for span in lasting if span[0] <= span[1]), query["joined"] or 0)
         return [(max(start, least), min(end, most)) for start, end in joined if start <= most and least <= end]
+
+    def reports(self, query: Json) -> list[tuple[int, bool]] | None:
+        """Of a member, for each report: the days of follow-up, and whether the guard held or the outcome came."""
+        seen = self._by_day(query)
+        for start, end in seen.periods(query["of"])[:1]:
+            return [seen._reported(report, start, min(end, seen.today)) for report in query["reports"]]
+        return None
+
+    def _reported(self, report: Json, start: int, end: int) -> tuple[int, bool]:
+        if "guard" in report:
+            return 0, self._guarded({"guards": [report["guard"]]}, start, start)
+        outcomes = [day for day in self._instants(report["outcome"]) if start <= day <= end]
+        return (min(outcomes, default=end) - start) // DAY, bool(outcomes)
 
     def _openers(self, pattern: Json) -> list[Event]:
         """The events of the first step, each of which is an entry with its own end if a match starts at its time."""
@@ -83,9 +97,11 @@ class Timeline:
             return self.periods(of)
         return _united((each.time, each.end) for each in self._select(of) if each.end is not None)
 
-    def _by_day(self) -> "Timeline":
+    def _by_day(self, query: Json) -> "Timeline":
         dated = [event._replace(time=_date(event.time), end=event.end and _date(event.end)) for event in self.events]
-        return Timeline(dated, self.descendants, self.partial)
+        today = query.get("as_of", OPEN)
+        seen = [each._replace(end=OPEN) if (each.end or 0) > today else each for each in dated if each.time <= today]
+        return Timeline(seen, self.descendants, self.partial, today)
 
     def _matches(self, pattern: Json) -> set[Match]:
         match pattern["op"]:
@@ -93,6 +109,8 @@ class Timeline:
                 return {found for branch in pattern["of"] for found in self._matches(branch)}
             case "sequence":
                 return self._sequence(pattern)
+            case "today":
+                kept = {self.today} if self.events else set()
             case "periods":
                 kept = {start for start, _ in self.periods(pattern)}
             case "first" | "last" | "last-above":

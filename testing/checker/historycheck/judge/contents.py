@@ -80,6 +80,9 @@ class Contents:
             ["periods", tree], [], lambda each: Timeline(each, self.descendants).periods(tree) or None
         )
 
+    def reports(self, tree: Json) -> dict[str, list[tuple[int, bool]]]:
+        return self._judge_all(["reports", tree], [], lambda each: Timeline(each, self.descendants).reports(tree))
+
     def decided_without(self, tree: Json, missing: list[str]) -> dict[str, bool]:
         """The patients who are in or out whatever the missing sites hold of them."""
 

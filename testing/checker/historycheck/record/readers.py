@@ -11,6 +11,7 @@ from zipfile import ZipFile
 
 from ..changes import ChangeQueryMaker
 from ..cluster import Cluster
+from ..days import DatedQueryMaker
 from ..eventfile import events_in
 from ..exits import ExitQueryMaker, has_periods
 from ..history import Answer, Export, History, Json, Query, UnnamedExport
@@ -29,6 +30,7 @@ _SPAN_QUERIES = 30
 _EXIT_QUERIES = 30
 _SITE_QUERIES = 15
 _CHANGE_QUERIES = 12
+_DATED_QUERIES = 15
 _CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
@@ -70,6 +72,9 @@ class Readers:
         if "values" not in history.header.lacks:
             changes = ChangeQueryMaker(self._names, Random(f"values {history.header.seed}"), history.header.began_empty)
             self.queries += [self.note(changes.cohort(), shortcut="values") for _ in range(_CHANGE_QUERIES)]
+        if "days" not in history.header.lacks:
+            days = DatedQueryMaker(self._names, Random(f"days {history.header.seed}"), history.header.began_empty)
+            self.queries += [self.note(days.cohort(), shortcut="days") for _ in range(_DATED_QUERIES)]
         exits = ExitQueryMaker(self._names, Random(f"exits {history.header.seed}"), history.header.began_empty)
         wanted = _EXIT_QUERIES * ("exits" not in history.header.lacks)
         self.with_exits = [self.note(exits.cohort(), shortcut="exits") for _ in range(wanted)]

@@ -2,6 +2,7 @@ package org.halvern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,6 +69,31 @@ class GiBleedTest {
     assertThat(CLUSTER.run("query", "--json", query).succeeded().json().path("count").asInt())
         .isEqualTo(patients);
     CLUSTER.run("verify", query).succeeded();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "140587, '[894, 645, 658]', 1800, 355, 1475.7",
+    "3355, '[395, 285, 132]', 830, 124, 712.3"
+  })
+  void theTutorialsStudyGivesItsTable(
+      String drug, String rows, int people, int bleeds, double years) throws IOException {
+    String tutorial = Files.readString(Path.of("../docs/tutorial.md"));
+    String study =
+        tutorial
+            .replaceFirst("(?s).*study.txt <<'END'(.*?)\\REND\\R.*", "$1")
+            .replace("140587", drug);
+    JsonNode reports =
+        CLUSTER
+            .run("query", "--json", "--timeout-ms=60000", study)
+            .succeeded()
+            .json()
+            .required("reports");
+
+    assertThat(reports.findValuesAsText("count")).hasToString(rows);
+    assertThat(reports.at("/3/people").asInt()).isEqualTo(people);
+    assertThat(reports.at("/3/events").asInt()).isEqualTo(bleeds);
+    assertThat(reports.at("/3/personYears").asDouble()).isBetween(years - 0.05, years + 0.05);
   }
 
   /** New users: first use, a year observed, and no earlier comparator or bleed. */

@@ -129,7 +129,13 @@ class TimeQuestionsTest {
     assertThat(
             CLUSTER.run("query", token("plain", "members"), "--coverage", "\"A\"").expect(1).err())
         .contains("the role sites");
-    // WITHDRAW
+
+    String before = ask(request).snapshotId();
+    CLUSTER.run("withdraw", "c0").succeeded();
+    assertThat(inBrief(ask(request).coverage().getLast())).isEqualTo("LAB:* c 40 2024-03 2024-06");
+    CLUSTER.run("withdraw", "c1", "c2", "c3").succeeded();
+    assertThat(inBrief(ask(request).coverage().getLast())).isEqualTo("LAB:* c 37 2024-04 2024-06");
+    assertThat(ask(QueryRequest.of("\"LAB:1\"").newSince(before)).left()).isZero();
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Reports against the reference, under random strategies. {@code -Dseeds=100000} runs longer. */
 class RandomReportsTest {
   private static final List<String> SITES = List.of("a", "b", "c");
+  private static final List<Planner.Output> OUTPUTS = List.of(Planner.Output.values());
   private static final int SEEDS = Integer.getInteger("seeds", 2500) / 2;
 
   @Test
@@ -58,8 +59,7 @@ class RandomReportsTest {
     var network = new MemoryNetwork(events);
     network.chooser = MemoryNetwork.anyStrategy(seed);
     PreparedPlan plan =
-        MemoryNetwork.plan(
-            query, seed % 2 == 0, Planner.Output.values()[seed % Planner.Output.values().length]);
+        MemoryNetwork.plan(query, seed % 2 == 0, OUTPUTS.get(seed % OUTPUTS.size()));
     var reference = new Reference(query.query());
     var expected = new ReportSums();
     SiteEvent.pooled(events).stream()

@@ -4,16 +4,25 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** Calendar months, counted from January of the year 0. So no event lies in month 0. */
 public final class Months {
   /** A month is steady if it has one in so many of the usual events. */
   public static final int STEADY_SHARE = 10;
 
+  /** From 1970 on. Looking up a day's month is several times faster than working it out. */
+  private static final int[] OF_DAYS = IntStream.range(0, 30_000).map(Months::ofDay).toArray();
+
   private Months() {}
 
   public static int of(long time) {
-    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(time, Times.SECONDS_PER_DAY));
+    long day = Math.floorDiv(time, Times.SECONDS_PER_DAY);
+    return day >= 0 && day < OF_DAYS.length ? OF_DAYS[(int) day] : ofDay(day);
+  }
+
+  private static int ofDay(long day) {
+    LocalDate date = LocalDate.ofEpochDay(day);
     return date.getYear() * 12 + date.getMonthValue() - 1;
   }
 

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Counts one code's patients at a whole site, and finds its steady months. For many threads. */
 final class CodeCoverage {
   private static final int[] EVERY_LANE = IntStream.range(0, Entries.MOST_LANES).toArray();
-  private static final int SLICE_WORDS = Opening.SLICE_PATIENTS / Long.SIZE;
+
+  private static final int USUAL_MONTHS = 180;
 
   private final Supplier<Timelines.Selection> selection;
   private final Plan plan;
@@ -32,7 +33,7 @@ final class CodeCoverage {
   /** Null unless only what many patients have may be told. */
   private final @Nullable CrowdedMonths crowds;
 
-  private final IntLongHashMap eventsByMonth = new IntLongHashMap();
+  private final IntLongHashMap eventsByMonth = new IntLongHashMap(USUAL_MONTHS);
   private long patients;
   private long fingerprint;
 
@@ -51,24 +52,22 @@ final class CodeCoverage {
         plan.extras().covered().stream()
             .map(code -> new CodeCoverage(code, plan, timelines))
             .toList();
-    int slices = Math.ceilDiv(shown.length, SLICE_WORDS);
-    workers.run(codes.size() * slices, task -> codes.get(task / slices).read(shown, task % slices));
+    int[] ordinals = Bits.list(shown, 0);
+    int slices = Math.ceilDiv(ordinals.length, Opening.SLICE_PATIENTS);
+    workers.run(
+        codes.size() * slices,
+        task -> codes.get(task / slices).read(ordinals, task % slices * Opening.SLICE_PATIENTS));
     return codes.stream().map(CodeCoverage::result).toList();
   }
 
-  private void read(long[] shown, int slice) {
-    int firstWord = slice * SLICE_WORDS;
-    int[] ordinals =
-        Bits.list(
-            Arrays.copyOfRange(shown, firstWord, Math.min(shown.length, firstWord + SLICE_WORDS)),
-            firstWord * Long.SIZE);
-    var eventsByDay = new IntLongHashMap();
+  private void read(int[] ordinals, int start) {
+    int end = Math.min(ordinals.length, start + Opening.SLICE_PATIENTS);
+    var events = new IntLongHashMap(USUAL_MONTHS);
     var holders = new BitSet();
-    for (int from = 0; from < ordinals.length; from += EVERY_LANE.length) {
+    for (int from = start; from < end; from += EVERY_LANE.length) {
       Cancellation.check();
-      int first = from;
-      int[] batch =
-          Arrays.copyOfRange(ordinals, from, Math.min(ordinals.length, from + EVERY_LANE.length));
+      int first = from - start;
+      int[] batch = Arrays.copyOfRange(ordinals, from, Math.min(end, from + EVERY_LANE.length));
       Timelines.EventSink crowd = crowds == null ? (_, _) -> {} : crowds.forBatch();
       selection
           .get()
@@ -76,16 +75,16 @@ final class CodeCoverage {
               new Timelines.Batch(batch, EVERY_LANE),
               (lane, row) -> {
                 holders.set(first + lane);
-                eventsByDay.addTo((int) (row.localDate() / Times.SECONDS_PER_DAY), 1);
+                events.addTo(Months.of(row.localDate()), 1);
                 crowd.accept(lane, row);
               });
     }
-    add(eventsByDay, holders.stream().map(place -> ordinals[place]).toArray());
+    add(events, holders.stream().map(place -> ordinals[start + place]).toArray());
   }
 
-  private synchronized void add(IntLongHashMap eventsByDay, int[] holders) {
-    for (var day : eventsByDay) {
-      eventsByMonth.addTo(Months.of(day.key * Times.SECONDS_PER_DAY), day.value);
+  private synchronized void add(IntLongHashMap events, int[] holders) {
+    for (var month : events) {
+      eventsByMonth.addTo(month.key, month.value);
     }
     patients += holders.length;
     if (plan.fingerprints()) {

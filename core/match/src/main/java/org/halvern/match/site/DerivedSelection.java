@@ -154,16 +154,21 @@ final class DerivedSelection implements Timelines.Selection {
     }
 
     void sort() {
-      long[] all = keys.buffer;
-      Arrays.sort(all, first, keys.size());
-      int end = first;
-      for (int at = first; at < keys.size(); at++) {
-        if (end == first || all[at] != all[end - 1]) {
-          all[end++] = all[at];
-        }
-      }
-      keys.elementsCount = end;
+      sortDistinct(keys, first);
     }
+  }
+
+  /** Sorts the keys from one place on, and drops their repeats. */
+  static void sortDistinct(LongArrayList keys, int first) {
+    long[] all = keys.buffer;
+    Arrays.sort(all, first, keys.size());
+    int end = first;
+    for (int at = first; at < keys.size(); at++) {
+      if (end == first || all[at] != all[end - 1]) {
+        all[end++] = all[at];
+      }
+    }
+    keys.elementsCount = end;
   }
 
   /** Events that are alike pass the same parts, so each is taken from the first that it passes. */

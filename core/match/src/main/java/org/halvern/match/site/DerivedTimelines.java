@@ -30,6 +30,12 @@ record DerivedTimelines(Timelines store, long asOf) implements Timelines {
     if (Derivation.isNeededFor(selector)) {
       return cut.rowsOf(new DerivedSelection(store, selector, byDate, cut));
     }
+    if (cut.hidesAny()) {
+      Selection times = byDate ? null : store.select(selector);
+      if (times == null || times.dayShifts().isPresent()) {
+        return cut.rowsOf(new CutKeys(store.selectDates(selector), times, asOf));
+      }
+    }
     Selector stored = cut.of(selector);
     return cut.rowsOf(byDate ? store.selectDates(stored) : store.select(stored));
   }

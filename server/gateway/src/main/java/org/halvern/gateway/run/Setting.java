@@ -1,6 +1,7 @@
 package org.halvern.gateway.run;
 
 import com.google.common.collect.Maps;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,7 +51,7 @@ public record Setting(
                     site,
                     version,
                     BinaryOperator.maxBy(Comparator.comparingLong(SiteVersion::version))));
-    return both;
+    return Collections.unmodifiableMap(both);
   }
 
   Part part(Assignment assignment) {

@@ -22,12 +22,9 @@ final class TrendListing implements CodeVisitor {
   /** Births and the like are dated at birth, and deaths may come from a registry. */
   private static final String NO_SIGN_OF_A_FEED = "PERSON:";
 
-  /** Looking up a day's month is several times faster than working it out. */
-  private static final int DAYS_LOOKED_UP = 50_000;
-
   private final Consumer<CodeUsage> usages;
   private final long future;
-  private final int[] monthsOfDaysAgo = new int[DAYS_LOOKED_UP];
+
   private final MonthlyTotals ofCode;
   private final MonthlyTotals ofSite;
   private final Commonest trends;
@@ -65,9 +62,9 @@ final class TrendListing implements CodeVisitor {
   private TrendListing(int patients, long now, long mostBytes, Consumer<CodeUsage> usages) {
     this.usages = usages;
     future = Times.startOfFuture(now);
-    Arrays.setAll(monthsOfDaysAgo, days -> Months.of(future - 1 - days * SECONDS_PER_DAY));
-    ofCode = new MonthlyTotals(monthsOfDaysAgo[0]);
-    ofSite = new MonthlyTotals(monthsOfDaysAgo[0]);
+
+    ofCode = new MonthlyTotals(Months.of(future - 1));
+    ofSite = new MonthlyTotals(Months.of(future - 1));
     lastCodes = new int[patients];
     futures = new Commonest(mostBytes / 4);
     trends = new Commonest(mostBytes - mostBytes / 4);
@@ -79,8 +76,8 @@ final class TrendListing implements CodeVisitor {
     lastCodes[patient] = codeNumber;
     futureEvents += time < future ? 0 : 1;
     if (time < future) {
-      int daysAgo = (int) ((future - 1 - time) / SECONDS_PER_DAY);
-      ofCode.add(daysAgo < DAYS_LOOKED_UP ? monthsOfDaysAgo[daysAgo] : Months.of(time), patient);
+
+      ofCode.add(Months.of(time), patient);
     } else {
       futureDays.add(patient, (int) (time / SECONDS_PER_DAY));
     }

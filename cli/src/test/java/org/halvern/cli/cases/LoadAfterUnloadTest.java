@@ -53,11 +53,11 @@ final class LoadAfterUnloadTest {
       assertThat(sites.load(data, "--source", source, "--zone", "America/Chicago").expect(2).err())
           .contains(wrong.id(), misfiled.id());
     }
-    sites.run("snapshots", "expire", "--older-than", "0", "--force").succeeded();
-    // A backup waits for the erasure.
-    sites.run("backup", "--site", "a", folder.resolve("a.zip")).succeeded();
-    assertThat(sites.load(data, "--zone", "America/Chicago").expect(2).err())
-        .contains(wrong.id(), misfiled.id(), "before an unload");
+    erase();
+    for (String source : List.of("omop", "renamed")) {
+      assertThat(sites.load(data, "--source", source, "--zone", "America/Chicago").expect(2).err())
+          .contains(wrong.id(), misfiled.id(), "before an unload");
+    }
 
     sites.load(data).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0", "p4 4.0");
@@ -86,7 +86,15 @@ final class LoadAfterUnloadTest {
     unload("fhir");
 
     assertThat(sites.load(both).expect(2).err()).contains(wrong.id(), "ADT:discharge on");
+    erase();
+    assertThat(sites.load(both).expect(2).err()).contains(wrong.id());
     assertThat(sites.with("ADT:discharge")).isEmpty();
+  }
+
+  private void erase() {
+    sites.run("snapshots", "expire", "--older-than", "0", "--force").succeeded();
+    // A backup waits for the erasure.
+    sites.run("backup", "--site", "a", folder.resolve("a.zip")).succeeded();
   }
 
   private void unload(String source) {

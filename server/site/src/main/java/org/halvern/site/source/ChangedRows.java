@@ -122,16 +122,16 @@ final class ChangedRows {
         StoredCorrections.storedOriginal(finder, id)
             .or(() -> beforeUnload(id, finder))
             .orElse(null);
+    if (original == null && request.mayReloadUnloaded()) {
+      // Not only a retraction hides its row: a correction may change the patient and the code.
+      considerUnknown(id, finder);
+    }
     if (original == null && isOfResources()) {
       return;
     } else if (original == null && !correction.deleted()) {
       ofAnySource.add(id);
       original = Original.of(id, request.asOwn(correction));
-      if (request.reloadsUnloaded()) {
-        considerUnknown(id, finder); // It may have changed the patient or the code.
-      }
-    } else if (original == null
-        && (request.mayRefreshOlderRelease() || request.reloadsUnloaded())) {
+    } else if (original == null && request.mayRefreshOlderRelease()) {
       considerUnknown(id, finder);
     }
     if (original != null
@@ -288,6 +288,6 @@ final class ChangedRows {
    * unload that would be all, so none is listed.
    */
   BitSet candidates() {
-    return suspectsNewRows && !request.reloadsUnloaded() ? newRows : new BitSet();
+    return suspectsNewRows && !request.mayReloadUnloaded() ? newRows : new BitSet();
   }
 }

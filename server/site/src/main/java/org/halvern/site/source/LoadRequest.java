@@ -165,9 +165,9 @@ public final class LoadRequest {
         .anyMatch(other -> !other.getKey().equals(name) && other.getValue().getEmptiedAt() > 0);
   }
 
-  /** Whether it is the source's first load since that was unloaded. */
-  boolean reloadsUnloaded() {
-    return !holdsRows() && source().getEmptiedAt() > 0 && order.insteadOf().isEmpty();
+  /** Whether it begins a source, at a site that has unloaded this or another one. */
+  boolean mayReloadUnloaded() {
+    return !holdsRows() && order.insteadOf().isEmpty() && lineage().hasAbandoned();
   }
 
   boolean isOfEmptiedSource(Event row) {

@@ -70,6 +70,11 @@ public record SourceLineage(
             .orElse(other));
   }
 
+  /** Whether any source has been emptied, and has no known successor. */
+  boolean hasAbandoned() {
+    return named().anyMatch(this::isAbandoned);
+  }
+
   private boolean isAbandoned(String old) {
     return get(old).getEmptiedAt() > 0
         && !Sources.holdsRows(get(old))

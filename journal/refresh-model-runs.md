@@ -75,6 +75,17 @@ On 9c101b82, new seeds from 3000, 3100 and 3200 ran once each, for twelve minute
 
 The upgrade checks below ran again on that commit, from each release, dealt, and through all three. Every folder opened whole and kept its pinned cohorts, and later deltas and a second reload gave the expected events. The `REASON:` events of a retracted visit were gone. From 0.1.0, a visit whose event was corrected stays a stay of its own, where an uncorrected one is joined.
 
+### An independent run
+
+Each seed ran once, in batches of five that took 9 to 12 minutes on a busy machine. A seed is six stories.
+
+| Seeds | Code | Stories | Failed |
+| --- | --- | --- | --- |
+| 40000 to 40014 | 4d3600a4 | 90 | 0 |
+| 41000 to 41014 | b7bfd9ec | 90 | 0 |
+
+The model missed the five faults of [the test beside it](testing-refreshes.md). The second commit has the first fixes of those. Only the usual seeds have run since the later ones.
+
 ### Beside the model
 
 **Upgrades.** The real releases 0.1.0, 0.2.0 and 0.3.0 each loaded every format that they read, with rows whose meaning has changed since. Of 55 like patients, each had one event corrected or retracted, or all, or none. The upgrade then took the whole reload, later deltas and a second reload. So did a dealt load of 0.3.0, and a folder that had gone through all three releases. Pinned snapshots kept their cohorts throughout.

@@ -18,10 +18,9 @@ Each ended with exit code 0. Each has a test that failed before its fix, but for
 ## The choices
 
 **After an unload.** The digests of a corrected row go with the source on purpose, since a pseudonym can be guessed from them. Keeping a blank marker for each would need a new kind of log entry.
-The row itself stays on disk until its snapshots expire, so the site now reads that. Once it is erased, the source's next load stops at every correction that it lacks and that the site knows nothing of. That includes those of other erased sources, so reloading five sources gave such a stop at each of the four made of tables.
-Doing so for every new name too would stop each new source for good. So one case is left: the source is erased, and a changed row comes under another name. FHIR keeps its ids, and gets no such stop, so there a retracted discharge can return after the erasure if another Encounter now gives it.
+The row itself stays on disk until its snapshots expire, so the site now reads that. Once it is erased, the first load of any source stops at every correction that it lacks and that the site knows nothing of. The price is one needless stop for each new source at such a site.
 
-The first fix covered only retractions after the erasure, on the guess that a correction resembles its row. The dealt history below had two that changed the patient, and their rows came back.
+The first fix covered only retractions after the erasure, on the guess that a correction resembles its row. The dealt history below had two that changed the patient, and their rows came back. It also spared new names and FHIR that stop, and tests showed a row returning in each.
 
 **The vocabulary.** Keeping all six million concepts would cost each first load more than a small data set's rows do. The folder now keeps a bitmap of the listed ids, which is enough to know that a load lacks one. For the hierarchy it keeps only that there was one. So a delta with a partial `concept_ancestor` is still taken at its word.
 
@@ -35,6 +34,8 @@ The first fix covered only retractions after the erasure, on the guess that a co
 | Then all were unloaded, erased and loaded whole. | At one site, a stop named the one row whose id had moved. Dealt, see above. |
 | The real releases loaded those data sets, and 66 to 123 events of each were corrected or retracted: 0.3.0 at one site, 0.2.0 dealt, and 0.1.0 without MEDS. | No correction lost, and no event doubled or revived. What the oracle had beyond that were events of the corrected rows. |
 | `--replace` with another zone; a change to `--ids local`; a row that leaves and returns; a dealt source that one site unloads; corrections in event files; a delta with a changed visit | Right, or a stop that names the cause. |
+
+Counts of corrections differ by data set, since up to eight events of each kind of code were taken.
 
 ## Stops that were needless
 

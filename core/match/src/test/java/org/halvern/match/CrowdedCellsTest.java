@@ -61,7 +61,7 @@ class CrowdedCellsTest {
             " AND %s %s %s"
                 .formatted(
                     any(COUNTS, random),
-                    any(CODES, random),
+                    random.nextInt(5) == 0 ? "\"*\"" : any(CODES, random),
                     any(step == 0 ? WINDOWS.subList(0, 4) : WINDOWS, random)));
       }
     }

@@ -189,6 +189,48 @@ class SummariesTest {
   }
 
   @Test
+  void stretchesThatMeetFarFromTheRarestStepNeedNoFurtherRound() {
+    String query = "\"A\" AND AT LEAST 2 \"LAB:*\" WITHIN 60 SECONDS AFTER IT";
+    Strategy stretches = new Strategy(false, Unit.NONE, Ask.Kind.STRETCHES);
+    add("a", "A", 0);
+    add("a", "LAB:1", 1, 100 * DAY);
+    add("b", "LAB:1", 100 * DAY + 1);
+    assertThat(run(query, stretches).rounds()).hasSize(2);
+
+    add("b", "LAB:1", 2);
+    assertThat(run(query, stretches).count()).isEqualTo(1);
+  }
+
+  @Test
+  void aMatchInsideACellThatTwoSitesShareNeedsNoExactTime() {
+    add("a", "A", 0);
+    add("b", "B", 10 * DAY);
+    add("b", "C", 10 * DAY + 1);
+    add("a", "C", 10 * DAY + 2);
+    Findings findings =
+        run(
+            "\"A\" THEN WITHIN 200 DAYS \"B\" THEN WITHIN 200 DAYS \"C\"",
+            new Strategy(false, Unit.NONE, Ask.Kind.COARSE));
+    assertThat(findings.count()).isEqualTo(1);
+    assertThat(findings.total(Findings.Round::instants)).isZero();
+  }
+
+  @Test
+  void deferredBirthsAreAskedOnlyOfMembers() {
+    String query = "\"A\" THEN WITHIN 200 DAYS \"B\"";
+    Strategy deferring = new Strategy(false, Unit.NONE, Ask.Kind.COARSE, 1, true);
+    add("a", "PERSON:birth", -35 * 365 * DAY);
+    add("a", "A", 0);
+    add("b", "B", 300 * DAY);
+    assertThat(runPage(query, deferring).total(Findings.Round::instants)).isZero();
+
+    add("b", "B", 100 * DAY);
+    Findings ofAMember = runPage(query, deferring);
+    assertThat(ofAMember.total(Findings.Round::instants)).isEqualTo(1);
+    assertThat(Breakdowns.found(ofAMember)).containsEntry("AGE 30", 1L);
+  }
+
+  @Test
   void aNegatedEventBetweenTwoRunsOfInterleavedWeeksIsSent() {
     add("a", "A", 0);
     add("a", "C", 20 * DAY);

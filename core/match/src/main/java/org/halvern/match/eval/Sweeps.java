@@ -84,7 +84,7 @@ public final class Sweeps {
   }
 
   /** The first place from {@code from} on whose key is not below the one sought. Most are near. */
-  static int advance(long[] keys, int size, int from, long sought) {
+  public static int advance(long[] keys, int size, int from, long sought) {
     int at = from;
     for (int tries = 0; tries < 3 && at + 8 <= size; tries++, at += 8) {
       if (keys[at + 7] >= sought) {
@@ -172,7 +172,7 @@ public final class Sweeps {
       int from = advance(keys, rows.size, row, spans.starts[span] + offsets.min());
       row = advance(keys, rows.size, from, ends[span] + offsets.max() + 1);
       edges[2 * span] = from;
-      edges[2 * span + 1] = row - from;
+      edges[2 * span + 1] = (long) row - from;
       count += row - from;
     }
     if (count == rows.size || count == 0) {

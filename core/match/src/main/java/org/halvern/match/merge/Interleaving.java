@@ -58,19 +58,26 @@ final class Interleaving {
     IntArrayList cells = new IntArrayList();
     int lane = 0;
     long latest = -1;
+    long latestKeyed = -1;
     for (int i = 0; i < sorted.size; i++) {
       long first = StretchSteps.firstPlace(sorted.starts[i]);
       long last = StretchSteps.lastPlace(sorted.starts[i]);
-      if (first <= latest) {
+      if (first > latest) {
+        latest = last;
+        latestKeyed = StretchSteps.lastPlaceIfKeyed(sorted.starts[i]);
+        continue;
+      }
+      long lastKeyed = StretchSteps.lastPlaceIfKeyed(sorted.starts[i]);
+      long until = Math.min(last, lastKeyed < 0 ? latestKeyed : latest);
+      if (first <= until) {
         if (StretchSteps.laneOf(first) != lane) {
           report(firstPlace, lane, cells, meetings);
           lane = StretchSteps.laneOf(first);
         }
-        Weeks.addRun(
-            cells, 0, StretchSteps.cellOf(first), StretchSteps.cellOf(Math.min(last, latest)));
-        last = Math.max(latest, last);
+        Weeks.addRun(cells, 0, StretchSteps.cellOf(first), StretchSteps.cellOf(until));
       }
-      latest = last;
+      latest = Math.max(latest, last);
+      latestKeyed = Math.max(latestKeyed, lastKeyed);
     }
     report(firstPlace, lane, cells, meetings);
   }

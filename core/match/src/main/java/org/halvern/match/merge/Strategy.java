@@ -166,7 +166,7 @@ public record Strategy(
         .withBirths(plan.unit(unit), sizes);
   }
 
-  /** Some ways take two rounds after the summary anyway. */
+  /** In two of the ways that takes no further round. */
   private Strategy withBirths(Unit unit, Sizes sizes) {
     boolean areFew =
         sizes.fragments() > sizes.everyone()
@@ -212,22 +212,16 @@ public record Strategy(
     boolean isWhole = summary == Ask.Kind.EXACT || summary == Ask.Kind.COARSE;
     return isWhole && checks && lead == Unit.NONE && unit.firstGoals() > 0
         ? new Ask(summary, lead, Ask.Serves.FIRST_GOALS)
-        : ask(summary, unit);
+        : new Ask(summary, lead);
   }
 
   /** For those of whom a summary of the first goals, or of early times, would not tell enough. */
   Ask restAsk(Unit unit) {
-    return ask(
+    return new Ask(
         summary != Ask.Kind.EARLY
             ? summary
             : unit.cellShift() > 0 ? Ask.Kind.COARSE : Ask.Kind.EXACT,
-        unit);
-  }
-
-  /** Local dates are left for another round only where summaries are large enough for checks. */
-  private Ask ask(Ask.Kind kind, Unit unit) {
-    return new Ask(
-        unit.isRough() && checks && kind == Ask.Kind.EXACT ? Ask.Kind.UNDATED : kind, lead);
+        lead);
   }
 
   @Override

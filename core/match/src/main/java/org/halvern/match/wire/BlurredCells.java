@@ -32,7 +32,12 @@ final class BlurredCells {
   private final long seconds;
   private final long sureSeconds;
   private final Scratch scratch;
-  private LongArrayList placed = new LongArrayList(0);
+
+  /** What stands for the batch's shared cells. */
+  private final LongArrayList placed = new LongArrayList();
+
+  /** For each of those: where its entries start and end, and where what stands for it ends. */
+  private final IntArrayList edges = new IntArrayList();
 
   // Of the shared cell at hand.
   private final IntArrayList channels = new IntArrayList();
@@ -58,20 +63,37 @@ final class BlurredCells {
   /** Every instant that may be there, given a batch's merged entries. */
   Rows possible(Rows merged) {
     unsure.clear();
-    placed = scratch.newList();
+    placed.elementsCount = 0;
+    edges.elementsCount = 0;
     long[] entries = merged.starts;
-    int done = 0;
+    int size = merged.size;
     for (int at = nextShared(entries, 0, merged.size); at < merged.size; ) {
-      placed.add(entries, done, at - done);
-      done = placeShared(entries, at);
-      at = nextShared(entries, done, merged.size);
+      int end = placeShared(entries, at);
+      edges.add(at, end);
+      edges.add(placed.size());
+      size -= end - at;
+      at = nextShared(entries, end, merged.size);
     }
-    if (done == 0) {
+    if (edges.isEmpty()) {
       return merged;
     }
-    scratch.charge(merged.size);
-    placed.add(entries, done, merged.size - done + 1);
-    return new Rows(placed.buffer, placed.size() - 1);
+    size += placed.size();
+    long[] all = scratch.longs(size);
+    int taken = 0;
+    int count = 0;
+    for (int edge = 0, next = 0; edge < edges.size(); edge += 3) {
+      System.arraycopy(entries, taken, all, count, edges.get(edge) - taken);
+      count += edges.get(edge) - taken;
+      System.arraycopy(placed.buffer, next, all, count, edges.get(edge + 2) - next);
+      count += edges.get(edge + 2) - next;
+      taken = edges.get(edge + 1);
+      next = edges.get(edge + 2);
+    }
+    System.arraycopy(entries, taken, all, count, size - count);
+    if (placed.buffer.length > Scratch.LARGE) {
+      placed.release();
+    }
+    return new Rows(all, size);
   }
 
   /** The records' first entries in a cell sort before all others there. */

@@ -23,8 +23,8 @@ public record Sought(List<Integer> goals, List<Integer> outputs, int starts, int
     }
     boolean hasOutputs =
         switch (ask.kind()) {
-          case ALONE, SAMPLE, EXACT -> true;
-          case STRETCHES, INTERLEAVED, EARLY, UNDATED -> !unit.isRough();
+          case ALONE, STRETCHES, INTERLEAVED, SAMPLE, EXACT -> true;
+          case EARLY -> unit.earlyCellShift() == 0;
           case CHECK, LEAD, COARSE, PERSON -> false;
         };
     return hasOutputs

@@ -3,18 +3,20 @@ package org.halvern.match.wire;
 import com.carrotsearch.hppc.LongArrayList;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
+import org.halvern.match.eval.Sweeps;
 import org.halvern.model.Keys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs of cells in which a site was active, as {@link RecordSteps}. A run is its distance from
- * the one before, tagged with how much longer it is than its reach. A long one has that in a second
- * step.
+ * the one before, tagged with how much longer it is than its reach, and with whether it lacks a
+ * key. A long one has its length in a second step.
  *
- * <p>Once read, a stretch is its lane, its first cell and its length, in one number.
+ * <p>Once read, a stretch is its lane, its first cell, its length and that lack, in one number.
  */
 public final class StretchSteps {
-  static final int TAGS = 4;
-  private static final int LONG = TAGS - 1;
+  private static final int LONG = 3;
+  private static final int KEYLESS = LONG + 1;
 
   private static final int CELL_BITS = 26;
   private static final long CELL_MASK = (1L << CELL_BITS) - 1;
@@ -22,8 +24,13 @@ public final class StretchSteps {
 
   private StretchSteps() {}
 
-  /** Those that cover some instants, each with {@code reach} seconds after it. */
-  public static RecordSteps of(Rows active, long reach, int lanes, Scratch scratch) {
+  /**
+   * Those that cover some instants, each with {@code reach} seconds after it.
+   *
+   * @param keys some of those, or null for all
+   */
+  public static RecordSteps of(
+      Rows active, @Nullable Rows keys, long reach, int lanes, Scratch scratch) {
     long[] firsts = scratch.longs(active.size);
     long[] lasts = scratch.longs(active.size);
     int runs = join(active, reach, firsts, lasts);
@@ -31,20 +38,24 @@ public final class StretchSteps {
     // A long run has two instants or more.
     long[] steps = scratch.longs(active.size);
     int[] ends = new int[lanes];
-    for (int lane = 0, run = 0, at = 0; lane < lanes; lane++) {
+    for (int lane = 0, run = 0, at = 0, key = 0; lane < lanes; lane++) {
       long limit = Keys.of(lane, Keys.NEVER) >> Weeks.CELL_SHIFT;
       long distance =
           ByteSink.zigzag(firsts[run] - (Keys.of(lane, Weeks.ORIGIN) >> Weeks.CELL_SHIFT));
       for (; firsts[run] <= limit; run++) {
         long longer = lasts[run] - firsts[run] - Weeks.cellOf(reach);
         steps[at] = RecordSteps.of(distance, Math.min((int) longer, LONG));
+        if (keys != null) {
+          key = Sweeps.advance(keys.starts, keys.size, key, firsts[run] << Weeks.CELL_SHIFT);
+          steps[at] += KEYLESS & ((lasts[run] - (keys.starts[key] >> Weeks.CELL_SHIFT)) >> 63);
+        }
         steps[at + 1] = RecordSteps.of(longer - LONG, 0);
         at += 2 + (int) ((longer - LONG) >> 63);
         distance = firsts[run + 1] - lasts[run] - 2;
       }
       ends[lane] = at;
     }
-    return new RecordSteps(steps, ends, TAGS);
+    return new RecordSteps(steps, ends, keys == null ? KEYLESS : 2 * KEYLESS);
   }
 
   private static int join(Rows active, long reach, long[] firsts, long[] lasts) {
@@ -64,7 +75,7 @@ public final class StretchSteps {
     int size = steps.start(steps.ends().length);
     int count = size;
     for (int at = 0; at < size; at++) {
-      count -= (RecordSteps.tag(steps.all()[at]) + 1) / TAGS;
+      count -= ((RecordSteps.tag(steps.all()[at]) & LONG) + 1) / KEYLESS;
     }
     return count;
   }
@@ -87,10 +98,11 @@ public final class StretchSteps {
             + ByteSource.unzigzag(RecordSteps.distance(numbers[count]));
     for (int at = count; at < list.size(); ) {
       int tag = RecordSteps.tag(numbers[at]);
-      int isLong = (tag + 1) / TAGS;
-      long length = Weeks.cellOf(reach) + tag + (RecordSteps.distance(numbers[at + 1]) & -isLong);
+      int isLong = ((tag & LONG) + 1) / KEYLESS;
+      long length =
+          Weeks.cellOf(reach) + (tag & LONG) + (RecordSteps.distance(numbers[at + 1]) & -isLong);
       at += 1 + isLong;
-      numbers[count++] = (cell << CELL_BITS) + length;
+      numbers[count++] = (cell << CELL_BITS) + 2 * length + tag / KEYLESS;
       cell += length + 2 + RecordSteps.distance(numbers[at]);
     }
     list.elementsCount = count;
@@ -102,7 +114,12 @@ public final class StretchSteps {
   }
 
   public static long lastPlace(long stretch) {
-    return firstPlace(stretch) + (stretch & CELL_MASK);
+    return firstPlace(stretch) + ((stretch & CELL_MASK) >>> 1);
+  }
+
+  /** Or else -1. */
+  public static long lastPlaceIfKeyed(long stretch) {
+    return lastPlace(stretch) | -(stretch & 1);
   }
 
   public static int laneOf(long place) {

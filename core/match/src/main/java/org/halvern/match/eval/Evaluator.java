@@ -87,6 +87,16 @@ public final class Evaluator {
     return rows(op, true);
   }
 
+  /** Where the matches start that the operator's search finds. Null if it has no search. */
+  public @Nullable Rows earliestStarts(int op) {
+    asked = op;
+    ChainSearch search =
+        program.op(op) instanceof Op.Earliest earliest
+            ? search(earliest.conditions(), false)
+            : null;
+    return search == null ? null : search.starts();
+  }
+
   public Column times(int op, Rows rows) {
     asked = op;
     return new Frame(rows).time(op);

@@ -42,7 +42,7 @@ final class BlurredCells {
   // Of the shared cell at hand.
   private final IntArrayList channels = new IntArrayList();
   private final int[] ofChannel = new int[CHANNELS];
-  private final int[] ofRecord = new int[MARKS / CHANNELS + 1];
+  private final float[] worthOfRecord = new float[MARKS / CHANNELS + 1];
 
   /** The lanes none of whose instants is to count as sure. */
   private final BitSet unsure = new BitSet();
@@ -112,7 +112,7 @@ final class BlurredCells {
       ofChannel[channels.get(at)] = 0;
     }
     channels.elementsCount = 0;
-    Arrays.fill(ofRecord, 0);
+
     int to = from;
     int instants = 0;
     int steps = 0;
@@ -124,7 +124,7 @@ final class BlurredCells {
       if (ofChannel[channel]++ == 0) {
         channels.add(channel);
       }
-      ofRecord[mark / CHANNELS]++;
+
       instants += mark == MARKS || ((entries[to] ^ last) & -CHANNELS) != 0 ? 1 : 0;
       steps += isStep(channel) ? 1 : 0;
     }
@@ -164,19 +164,29 @@ final class BlurredCells {
       ofChannel[channels.get(0)] -= hasNoStep ? 1 : 0;
       return;
     }
-    int longest = 0;
-    for (int record = 1; record < MARKS / CHANNELS; record++) {
-      longest = ofRecord[record] > ofRecord[longest] ? record : longest;
-    }
+    int chosen = mostUsefulMark(entries, from, to);
     long limit = (entries[from] & -Entries.SECOND) + sureSeconds * Entries.SECOND;
     for (int at = from; at < to && entries[at] < limit; at++) {
       int channel = (int) entries[at] & (CHANNELS - 1);
-      if ((entries[at] & MARKS) == markOf(longest)
+      if ((entries[at] & MARKS) == chosen
           && !(hasNegated && (isStep(channel) || form.negated.get(channel)))) {
         placed.add(entries[at] & ~(MARKS | NOT_FIRST));
         ofChannel[channel] -= hasNoStep ? 1 : 0;
       }
     }
+  }
+
+  /** An instant is worth less the more others of its channel the cell has. */
+  private int mostUsefulMark(long[] entries, int from, int to) {
+    Arrays.fill(worthOfRecord, 0);
+    int best = 0;
+    for (int at = from; at < to; at++) {
+      int record = ((int) entries[at] & MARKS) / CHANNELS;
+      float others = ofChannel[(int) entries[at] & (CHANNELS - 1)];
+      worthOfRecord[record] += 1 / (others * others);
+      best = worthOfRecord[record] > worthOfRecord[best] && markOf(record) != MARKS ? record : best;
+    }
+    return markOf(best);
   }
 
   /** The next two return the entry of the first second that they leave free. */

@@ -60,7 +60,7 @@ final class CellReader {
     // The first step is taken as one from the cell before.
     long instant = Entries.of(lane, (cell - 1) << cellShift, mark);
     step = step == StepCursor.END ? step : RecordSteps.of(2, RecordSteps.tag(step));
-    for (; step != StepCursor.END; step = in.next()) {
+    for (; step != StepCursor.END; step = in.isAtEnd ? StepCursor.END : in.next()) {
       StepReader.makeRoom(entries, scratch);
       instant = readWords(in, step, instant, cellShift + Entries.CHANNEL_BITS, entries);
     }
@@ -100,6 +100,7 @@ final class CellReader {
       if (StepReader.isEscape(entry) || count + MOST_IN_RUN + 1 >= read.length) {
         in.bit = bit;
         in.context = context;
+        in.isAtEnd = (((in.end - bit) >> 3) | (bits >>> run)) == 0;
         entries.elementsCount = count;
         return instant;
       }

@@ -14,6 +14,9 @@ final class StepCursor {
   long bit;
   int context;
 
+  /** Set by a loop that has seen that only padding is left. */
+  boolean isAtEnd;
+
   StepCursor(StepReader code, ByteSource record) {
     this.code = code;
     bytes = record.array();

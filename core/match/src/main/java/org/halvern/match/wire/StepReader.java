@@ -8,11 +8,10 @@ import static org.halvern.match.wire.StepCode.WIDTH_BITS;
 import static org.halvern.match.wire.StepCode.WIDTH_MASK;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.google.common.base.Suppliers;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.match.eval.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /** Reads records in one {@link StepCode}. Safe for many threads. */
 public final class StepReader {
@@ -36,16 +35,17 @@ public final class StepReader {
   /** A list has at least this much room when a loop starts on it. */
   private static final int LEAST_ROOM = 16;
 
-  private static final StepReader EMPTY = new StepReader(Slice.EMPTY, 1);
+  private static final long[] NO_RUNS = CellReader.runsOf(new StepReader(Slice.EMPTY, 1));
 
   final int tags;
   final int symbolBits;
   private final boolean isOfOneRecord;
+  private final boolean isEmpty;
 
   /** By {@link #placeOf}. */
   final int[] entries;
 
-  private final Supplier<long[]> runs = Suppliers.memoize(() -> CellReader.runsOf(this));
+  private volatile long @Nullable [] runs;
 
   StepReader(Slice code, int tags) {
     this(code, tags, false);
@@ -55,7 +55,8 @@ public final class StepReader {
     this.tags = tags;
     this.isOfOneRecord = isOfOneRecord;
     symbolBits = StepCode.tagBits(tags) + WIDTH_BITS;
-    entries = code.size() == 0 ? ESCAPES : new int[StepCode.contexts(tags) * CONTEXT_ENTRIES];
+    isEmpty = code.size() == 0;
+    entries = isEmpty ? ESCAPES : new int[StepCode.contexts(tags) * CONTEXT_ENTRIES];
     StepCode.forEachWord(code, tags, this::add);
   }
 
@@ -115,7 +116,12 @@ public final class StepReader {
 
   /** See {@link CellReader}. */
   long[] runs() {
-    return (entries == ESCAPES ? EMPTY : this).runs.get();
+    long[] known = runs;
+    if (known == null) {
+      known = isEmpty ? NO_RUNS : CellReader.runsOf(this);
+      runs = known;
+    }
+    return known;
   }
 
   StepReader ofOneRecord(Slice code) {

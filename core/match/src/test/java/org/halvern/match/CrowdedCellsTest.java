@@ -74,7 +74,7 @@ class CrowdedCellsTest {
     for (int patient = 0; patient < 40; patient++) {
       for (int visits = 1 + random.nextInt(5); visits > 0; visits--) {
         long start =
-            NEW_YEAR + random.nextInt(-4, 5) * 2 * Times.SECONDS_PER_DAY + random.nextInt(20_000);
+            NEW_YEAR + random.nextInt(-4, 5) * 2L * Times.SECONDS_PER_DAY + random.nextInt(20_000);
         int home = random.nextInt(sites);
         boolean isShared = random.nextInt(3) == 0;
         int seconds = 1 << random.nextInt(12);

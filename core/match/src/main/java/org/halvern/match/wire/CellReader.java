@@ -30,7 +30,7 @@ final class CellReader {
       int count = 0;
       long field = 0;
       for (int slot = 1; slot <= MOST_IN_RUN; slot++) {
-        long bits = (at & ((1 << RUN_BITS) - 1)) >>> length;
+        int bits = (at & ((1 << RUN_BITS) - 1)) >>> length;
         int entry = code.entryOf(context, bits);
         if (!StepReader.isEscape(entry)
             && length + (entry & WIDTH_MASK) <= RUN_BITS

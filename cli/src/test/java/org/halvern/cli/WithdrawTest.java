@@ -44,7 +44,11 @@ final class WithdrawTest {
     assertThat(holders()).hasSizeGreaterThan(3);
 
     CLUSTER.kill(List.of(CLUSTER.node("c-1")));
-    CLUSTER.run("withdraw", "-f", CLUSTER.file("list", "\uFEFFhidden \r\n\r\nnobody")).succeeded();
+    String strangers =
+        IntStream.range(0, 110_000).mapToObj(n -> "x" + n + "\n").collect(Collectors.joining());
+    CLUSTER
+        .run("withdraw", "-f", CLUSTER.file("list", "\uFEFFhidden \r\n\r\n" + strangers))
+        .succeeded();
     assertThat(CLUSTER.run("withdraw", "--erase", ERASED).expect(ExitCode.INCOMPLETE).out())
         .contains("Not confirmed by c,");
     assertThat(holdersButTotals()).isNotEmpty().allMatch(file -> file.startsWith(folderOf("c-1")));

@@ -27,11 +27,13 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
+import org.halvern.node.http.RequestBody;
 
 /** Withdraws patients, in the steps of journal/withdrawing-a-patient.md. */
 record WithdrawalRoutes(
     NodeContext node, LedgerMachine machine, LedgerAdmin admin, WitnessQuorum witnesses) {
   private static final String PATH = "/v1/admin/withdrawals";
+  private static final List<String> FIELDS = List.of("patients", "erase", "undo");
   private static final int MAX_BODY_BYTES = 32 << 20;
 
   void addTo(HttpServer http) {
@@ -43,7 +45,11 @@ record WithdrawalRoutes(
   }
 
   private void withdraw(Context request, Principal who) throws IOException, InterruptedException {
-    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("patients", "erase", "undo"));
+    // The usual reader takes a few thousand values at most.
+    JsonNode body = Json.readQuery(RequestBody.open(request, MAX_BODY_BYTES), _ -> {});
+    if (!body.propertyStream().allMatch(field -> FIELDS.contains(field.getKey()))) {
+      throw bad("the fields of the body are " + String.join(", ", FIELDS));
+    }
     Order order = orderIn(body);
     List<String> patients = patientsIn(body.path("patients"));
     byte[] keys = Withdrawals.keysOf(patients);

@@ -46,11 +46,6 @@ record DataSetLoad(
   /** Each keeps tables of the words and tags that it has seen. This leaves room for the rest. */
   private static final long HEAP_PER_WRITER = 36 << 20;
 
-  private static final String WAS_DEALT =
-      "this load takes the place of a source that was dealt. The other sites keep their shares and"
-          + " corrections, so those rows would count twice. Load with --deal; or give --yes, and"
-          + " unload that source at the other sites";
-
   void run(DataSet data, Notation notation, @Nullable Path visitFile) throws IOException {
     String source = options.sourceOf(data);
     String replaced = options.insteadOf();
@@ -61,7 +56,6 @@ record DataSetLoad(
             ? Map.of()
             : KeptSource.notesOf(
                 pathOf(replaced), new SiteSource(client, sites.getFirst(), replaced), err);
-    boolean wasDealt = !deal && (isDealt(source) || (replaced != null && isDealt(replaced)));
     try (var kept = new KeptSource(pathOf(source), err);
         Closer closer = Closer.create()) {
       List<SiteShare> shares = new ArrayList<>();
@@ -84,7 +78,7 @@ record DataSetLoad(
         if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
           rows.takePlaceOf(replacedNotes);
         }
-        intake = read(data, notation, visitFile, shares, ids, rows, wasDealt);
+        intake = read(data, notation, visitFile, shares, ids, rows);
         kept.propose(intake.declared().tables());
       } catch (Refusal refusal) {
         throw JointSave.adding(refusal, JointSave.NOTHING_SAVED);
@@ -125,10 +119,6 @@ record DataSetLoad(
     }
   }
 
-  private boolean isDealt(String source) throws IOException {
-    return KeptSource.isDealt(keptFolder, new SiteSource(client, sites.getFirst(), source), err);
-  }
-
   private Path pathOf(String source) {
     return KeptSource.pathOf(keptFolder, deal ? null : sites.getFirst(), source);
   }
@@ -151,8 +141,7 @@ record DataSetLoad(
       @Nullable Path visitFile,
       List<SiteShare> shares,
       PatientIdCheck ids,
-      RowStore rows,
-      boolean wasDealt)
+      RowStore rows)
       throws IOException {
     List<List<EventSink>> sinks = new ArrayList<>();
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
@@ -165,9 +154,6 @@ record DataSetLoad(
           options.terms(
               seed, new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()));
       var intake = new Intake(sinks, terms, rows, progress);
-      if (wasDealt) {
-        intake.declared().stop(WAS_DEALT);
-      }
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {
         intake.visitMap().read(visitFile, notation);

@@ -95,19 +95,6 @@ final class KeptSource implements Closeable {
     }
   }
 
-  /** Whether the site has a share of rows that this folder dealt over several sites. */
-  static boolean isDealt(Path all, SiteSource source, PrintWriter err) throws IOException {
-    Path path = pathOf(all, null, source.name());
-    if (!Files.exists(path)) {
-      return false;
-    }
-    try (var kept = new KeptSource(path, err)) {
-      long change = source.state().change();
-      Map<String, String> notes = kept.folder.notesOf(kept.folder.newest(List.of(change)));
-      return kept.folder.hasMade(change) && !notes.getOrDefault(DEAL, "").isEmpty();
-    }
-  }
-
   /** Deletes the rows that were kept for a source which the site no longer has. */
   static void forget(Path all, SiteSource source, PrintWriter err) throws IOException {
     for (Path path :
@@ -221,7 +208,11 @@ final class KeptSource implements Closeable {
             apart.put(other.site(), generationWith(site, state.change()));
           }
         });
-    return rows.apartFrom(apart);
+    return rows.dealt(isDealt() ? sites.size() : 0, apart);
+  }
+
+  private boolean isDealt() {
+    return requireNonNull(path.getParent()).endsWith(DEALT);
   }
 
   /** Whether some sites have saved a load that others lack. */

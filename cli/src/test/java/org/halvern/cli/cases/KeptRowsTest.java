@@ -185,10 +185,43 @@ final class KeptRowsTest {
   }
 
   @Test
+  void alsoIfTheDeltaBringsAPartOfAHierarchy() throws IOException {
+    Path first = visits("1,p1,9202,2024-01-01,2024-01-01,", "9201,50", "9203,50");
+    load(first).succeeded();
+
+    String stay = "2,p1,50,2024-02-01,2024-02-05,";
+    for (Path delta :
+        List.of(
+            visits(stay, "9201,60"),
+            visits(stay, "9203,50"),
+            visits(stay, "9201,60", "9203,60"),
+            visits(stay, "9201,60", "9201,61", "9201,62"))) {
+      assertThat(load(delta, "--add").expect(2).err()).contains("table concept_ancestor", "[50]");
+    }
+    load(visits(stay, "9203,50"), "--add", "--concepts", first).succeeded();
+    assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-02-01");
+
+    // Nor does a part take a kind from an earlier visit.
+    load(visits("3,p2,9202,2024-03-01,2024-03-01,", "9203,50"), "--add").expect(2);
+  }
+
+  @Test
+  void theSameHierarchyAgainStopsNothing() throws IOException {
+    load(visits("1,p1,9202,2024-01-01,2024-01-01,", "9201,50")).succeeded();
+    load(visits("2,p1,51,2024-02-01,2024-02-01,", "9201,50"), "--add").succeeded();
+    load(visits("3,p1,60,2024-03-01,2024-03-05,", "9201,50", "9201,60"), "--add").succeeded();
+    assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-03-01");
+  }
+
+  @Test
   void oneSiteDoesNotTakeADealtSourceOverUnasked() throws IOException {
     Path whole =
         sites.omop(Stream.iterate(0, i -> i < 20, i -> i + 1).map(i -> i + ",p1," + i).toList());
     deal(whole).succeeded();
+    // The site knows it, from whichever folder the load comes.
+    MoreFiles.deleteRecursively(
+        sites.clusterFolder().resolve("sources/_dealt/" + source),
+        RecursiveDeleteOption.ALLOW_INSECURE);
 
     assertThat(load(whole, "--replace").expect(2).err()).contains("was dealt");
     assertThat(sites.load(whole, "--source", "other", "--instead-of", source).expect(2).err())
@@ -307,7 +340,13 @@ final class KeptRowsTest {
         CONDITIONS + String.join("", Stream.of(rows).map(row -> row + ",2024-01-01,5\n").toList()));
   }
 
-  private static Path visits(String row) throws IOException {
-    return sites.folder("concept.csv", CONCEPTS, "visit_occurrence.csv", VISITS + row + "\n");
+  private static Path visits(String row, String... ancestors) throws IOException {
+    Path data = sites.folder("concept.csv", CONCEPTS, "visit_occurrence.csv", VISITS + row + "\n");
+    if (ancestors.length > 0) {
+      Files.writeString(
+          data.resolve("concept_ancestor.csv"),
+          "ancestor_concept_id,descendant_concept_id\n" + String.join("\n", ancestors) + "\n");
+    }
+    return data;
   }
 }

@@ -1,11 +1,17 @@
 package org.halvern.formats.omop;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -13,6 +19,7 @@ import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SharedRows;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.table.Table;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -21,8 +28,11 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  */
 record EarlierVocabulary(RowStore store, Declared declared) {
   private static final String LISTED = "listed concepts";
-  private static final String OF_VISITS = "concept of a visit";
-  private static final String HAD_HIERARCHY = "had concept_ancestor";
+
+  /** The size of each, by a digest of its files' sizes and beginnings. */
+  private static final String HIERARCHIES = "hierarchy";
+
+  private static final int DIGESTED = 1 << 20;
   private static final int MOST_NAMED = 10;
 
   /**
@@ -49,19 +59,37 @@ record EarlierVocabulary(RowStore store, Declared declared) {
     }
   }
 
-  /** Also remembers what this load has, for the next. */
-  void requireHierarchy(VisitKinds kinds, boolean hasHierarchy) throws IOException {
-    SortedSet<Long> lacking = new TreeSet<>();
-    SharedRows.keep(
-        store,
-        OF_VISITS,
-        Maps.asMap(kinds.unclassed(), _ -> "unclassed"),
-        id -> lacking.add(Long.valueOf(id)));
-    if (hasHierarchy) {
-      store.notes().put(HAD_HIERARCHY, "yes");
-    } else if (store.notes().containsKey(HAD_HIERARCHY)) {
-      stopAt(lacking, "concept_ancestor", "class those visits without it");
+  /**
+   * Takes a load at its word if it brings every earlier hierarchy again. Otherwise its own may be
+   * only a part, and so counts only for the concepts that it classes, and only if it is the
+   * largest. Also remembers what this load has, for the next.
+   */
+  void requireHierarchy(VisitKinds kinds, List<Table> ancestors) throws IOException {
+    Map<String, String> brought = new HashMap<>();
+    for (Table table : ancestors) {
+      long bytes = 0;
+      Hasher digest = Hashing.sha256().newHasher();
+      for (Path file : table.files()) {
+        bytes += Files.size(file);
+        digest.putLong(bytes).putBytes(MoreFiles.asByteSource(file).slice(0, DIGESTED).read());
+      }
+      brought.put(digest.hash().toString(), Long.toString(bytes));
     }
+    Map<String, String> absent = SharedRows.now(store, HIERARCHIES);
+    absent.keySet().removeAll(brought.keySet());
+    SharedRows.keep(store, HIERARCHIES, brought, _ -> {});
+    if (!absent.isEmpty()) {
+      SortedSet<Long> doubtful = kinds.newOrChanged();
+      // Without a table, the network's vocabulary has been asked.
+      if (brought.isEmpty() || largest(brought) > largest(absent)) {
+        doubtful.removeIf(kinds::isClassedByHierarchy);
+      }
+      stopAt(doubtful, "concept_ancestor", "class those visits without it");
+    }
+  }
+
+  private static long largest(Map<String, String> sizes) {
+    return sizes.values().stream().mapToLong(Long::parseLong).max().orElse(0);
   }
 
   private Roaring64NavigableMap listed() throws IOException {
@@ -77,7 +105,7 @@ record EarlierVocabulary(RowStore store, Declared declared) {
       declared.stop(
           String.format(
               Locale.ROOT,
-              "this load is the source's first to use some concepts, and lacks what an earlier"
+              "this load uses some concepts anew, and lacks what an earlier"
                   + " load's table %s says of them (%,d, such as %s). Send that table whole, or name"
                   + " its folder with --concepts; or give --yes to %s",
               table,

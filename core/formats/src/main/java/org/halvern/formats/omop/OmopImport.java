@@ -118,7 +118,7 @@ public final class OmopImport {
     }
     var earlier = new EarlierVocabulary(store, intake.declared());
     earlier.requireListed(concepts, keptConcepts.keySet());
-    earlier.requireHierarchy(kinds, !ancestors.isEmpty());
+    earlier.requireHierarchy(kinds, ancestors);
     intake.whileSettling(() -> earlier.keepListed(concepts));
     intake.whileSettling(() -> SharedRows.keep(store, CONCEPTS, concepts.used(), _ -> {}));
     SharedRows.keep(store, VISIT_KINDS, kinds.used(), _ -> {});

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.halvern.formats.dataset.VisitKind;
@@ -134,12 +136,16 @@ final class VisitKinds {
     return rows;
   }
 
-  /** The ids of those that have no kind. */
-  Set<String> unclassed() {
+  /** Those of them that no earlier load has named, or that it classed otherwise. */
+  SortedSet<Long> newOrChanged() {
     return used.entrySet().stream()
-        .filter(concept -> concept.getValue().isEmpty() && !USUAL.containsKey(concept.getKey()))
-        .map(concept -> concept.getKey().toString())
-        .collect(Collectors.toSet());
+        .filter(its -> !VisitKind.written(its.getValue()).equals(kept.get(its.getKey().toString())))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  boolean isClassedByHierarchy(long concept) {
+    return !used.getOrDefault(concept, Set.of()).isEmpty();
   }
 
   /** Whether a visit of an earlier load may now be of another kind. */

@@ -11,10 +11,12 @@ import java.util.Map;
  * @param change names the kept rows as they are after this load
  * @param apartSince for each site of a dealt source that has another change than this one, a
  *     generation of this site. Rows that came after it may be that site's, in another form
+ * @param dealtOver the number of sites, or 0 if the load names its one site
  */
-public record KeptRows(Scope scope, long follows, long change, Map<String, Long> apartSince) {
+public record KeptRows(
+    Scope scope, long follows, long change, Map<String, Long> apartSince, int dealtOver) {
   /** For event files. */
-  public static final KeptRows NONE = new KeptRows(Scope.NONE, 0, 0, Map.of());
+  public static final KeptRows NONE = new KeptRows(Scope.NONE, 0, 0, Map.of(), 0);
 
   /** Whose events the load replaces, in the tables of its order. */
   public enum Scope {
@@ -29,14 +31,14 @@ public record KeptRows(Scope scope, long follows, long change, Map<String, Long>
   }
 
   public static KeptRows ofAll(long follows, long change) {
-    return new KeptRows(Scope.ALL, follows, change, Map.of());
+    return new KeptRows(Scope.ALL, follows, change, Map.of(), 0);
   }
 
   public static KeptRows ofPatients(long follows, long change) {
-    return new KeptRows(Scope.PATIENTS, follows, change, Map.of());
+    return new KeptRows(Scope.PATIENTS, follows, change, Map.of(), 0);
   }
 
-  public KeptRows apartFrom(Map<String, Long> sites) {
-    return new KeptRows(scope, follows, change, sites);
+  public KeptRows dealt(int sites, Map<String, Long> apart) {
+    return new KeptRows(scope, follows, change, apart, sites);
   }
 }

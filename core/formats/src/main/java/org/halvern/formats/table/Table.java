@@ -149,6 +149,19 @@ public record Table(String name, List<Path> paths, @Nullable TablePart part, Not
         (rows, whole) -> rows.read(() -> row -> conversion.convert(whole.apply(row)), sink));
   }
 
+  /** Its files, with those in its folders. */
+  public List<Path> files() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      if (Files.isDirectory(path)) {
+        TableFolder.parts(path).forEach(each -> files.add(each.file()));
+      } else {
+        files.add(path);
+      }
+    }
+    return files;
+  }
+
   private void readParts(List<String> requiredColumns, PartReading reading) throws IOException {
     if (part == null) {
       Shards.requireAll(paths);

@@ -73,6 +73,27 @@ public final class LoadRequest {
           "the source %s was loaded with --ids %s; to change that, load all of it with --replace"
               .formatted(name, isLocal(source.getIds()) ? "local" : "network"));
     }
+    if (order.kept().dealtOver() == 0) {
+      Stream.of(replaces() ? name : "", order.insteadOf())
+          .map(old -> sources.getOrDefault(old, Source.getDefaultInstance()))
+          .forEach(this::stopIfDealt);
+    }
+  }
+
+  private void stopIfDealt(Source replaced) {
+    // Of a dealt load, earlier releases recorded only that its ids are the network's.
+    boolean mayBeShare =
+        isDataSet()
+            && Sources.holdsRows(replaced)
+            && replaced.getKeptChange() == 0
+            && idsOf(replaced) == PatientIds.NETWORK;
+    if (replaced.getIsShare() || mayBeShare) {
+      stop(
+          ("this load takes the place of a source that %s. The other sites keep their shares and"
+                  + " corrections, so those rows would count twice. Load with --deal; or give --yes,"
+                  + " and unload any shares at the other sites")
+              .formatted(mayBeShare ? "an earlier release may have dealt" : "was dealt"));
+    }
   }
 
   public static LoadRequest plain(String site, boolean seemsRepeated) {
@@ -128,6 +149,7 @@ public final class LoadRequest {
             .setHoldsRepeats(true)
             .setJudgesRows(true)
             .setKeptChange(replaces() ? order.kept().change() : source().getKeptChange())
+            .setIsShare(replaces() ? order.kept().dealtOver() > 1 : source().getIsShare())
             .addAllUnkeptTables(replaces() ? List.of() : source().getUnkeptTablesList())
             .setHoldsRevised(replaces() && !isDataSet())
             .setBesideLegacy(

@@ -154,6 +154,7 @@ public final class Sources {
               .setIds(change.getIds())
               .setBesideLegacy(change.getBesideLegacy())
               .setKeptChange(change.getKeptChange())
+              .setIsShare(change.getIsShare())
               .clearUnkeptTables()
               .addAllUnkeptTables(change.getUnkeptTablesList())
               .setRenewed(change.getRenewed())

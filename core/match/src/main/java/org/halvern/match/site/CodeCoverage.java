@@ -3,6 +3,7 @@ package org.halvern.match.site;
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntLongHashMap;
 import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +27,9 @@ final class CodeCoverage {
   private static final int[] EVERY_LANE = IntStream.range(0, Entries.MOST_LANES).toArray();
 
   private static final int USUAL_MONTHS = 180;
+
+  /** Other queries get a core only between tasks. */
+  private static final long TASK_EVENTS = 1 << 17;
 
   private final Supplier<Timelines.Selection> selection;
   private final Plan plan;
@@ -53,15 +57,31 @@ final class CodeCoverage {
             .map(code -> new CodeCoverage(code, plan, timelines))
             .toList();
     int[] ordinals = Bits.list(shown, 0);
-    int slices = Math.ceilDiv(ordinals.length, Opening.SLICE_PATIENTS);
+    int[] sizes = new int[codes.size()];
     workers.run(
-        codes.size() * slices,
-        task -> codes.get(task / slices).read(ordinals, task % slices * Opening.SLICE_PATIENTS));
+        sizes.length, code -> sizes[code] = codes.get(code).patientsPerTask(ordinals.length));
+    List<Runnable> tasks = new ArrayList<>();
+    for (int code = 0; code < sizes.length; code++) {
+      CodeCoverage each = codes.get(code);
+      int size = sizes[code];
+      IntStream.iterate(0, from -> from < ordinals.length, from -> from + size)
+          .forEach(
+              from ->
+                  tasks.add(
+                      () -> each.read(ordinals, from, Math.min(ordinals.length, from + size))));
+    }
+    workers.run(tasks.size(), task -> tasks.get(task).run());
     return codes.stream().map(CodeCoverage::result).toList();
   }
 
-  private void read(int[] ordinals, int start) {
-    int end = Math.min(ordinals.length, start + Opening.SLICE_PATIENTS);
+  private int patientsPerTask(int all) {
+    return Math.clamp(
+        TASK_EVENTS * all / (1 + selection.get().estimatedEvents()),
+        Long.SIZE,
+        Opening.SLICE_PATIENTS);
+  }
+
+  private void read(int[] ordinals, int start, int end) {
     var events = new IntLongHashMap(USUAL_MONTHS);
     var holders = new BitSet();
     for (int from = start; from < end; from += EVERY_LANE.length) {

@@ -104,6 +104,15 @@ class FlowSimulationTest {
   }
 
   @Test
+  void aFasterLinkIsUsedWithoutBeingConfigured() {
+    useTwoGateways(Traffic.Mix.USUAL, 60, 28);
+    network.siteMachines.forEach(machine -> machine.bytesPerNano *= 3);
+    var large = new SimulatedNetwork.Query(true, 10 * SECOND, 10 * SECOND, 2_000_000_000, 4);
+
+    assertThat(alone(large).took()).isLessThan(4800 * SimulatedTime.MS);
+  }
+
+  @Test
   void giantsThatLookCheapAreFoundOut() {
     var giant = new SimulatedNetwork.Query(true, 40 * SECOND, SECOND, 600_000_000, 4);
     for (int i = 0; i < 200; i++) {

@@ -3,7 +3,7 @@
 **Problem.** Nobody could take one patient out of the network. A withdrawal must hide the patient on every snapshot at once, with no hospital in particular up, and it is saved data.
 The ledger alone cannot keep it, since the ledger may be rolled back or rebuilt from nothing. A revoked token survives that only because a rebuild voids *every* token, and we cannot hide every patient.
 
-This argument was written before the code.
+The argument was written before the code. [The end](#what-building-it-showed) says what changed since.
 
 ## The list
 
@@ -27,7 +27,7 @@ To *spread* a list is to have most sites log it, and to have most replicas of ea
 | After | Until |
 | --- | --- |
 | Most ledger nodes restart | Half of the sites have shown marks that the ledger holds. This is the rule for tokens. |
-| Any node shows a mark that the ledger lacks | A rebuild |
+| Any node shows a mark that the ledger lacks, and it has ever given out a ballot | A rebuild |
 | A rebuild | Half of the sites that there were at the rebuild have handed their lists in, or all that are left |
 
 Meanwhile every snapshot is handed out with all of its sites missing. So no answer is complete, and none has a certain member.
@@ -64,7 +64,8 @@ The site's state notes each later entry that may have brought such a patient bac
 ## What it does not survive
 
 - The loss of the ledger together with that of a site which is restored from an older backup, while the other sites that know are silent. The patient is hidden again once one of those is heard.
-- Retiring all sites that know, while the ledger is in doubt.
+- Retiring sites that know while the ledger is in doubt, until those that do not are half of the rest.
+- A rollback of the whole ledger while the only counted site that knew has lost its mark, as when one replica was emptied and another is silent. Revocations have the same gap.
 - A site that lies. It can hand in any list, but only after an admin's `rebuild-ledger` or `accept-loss`.
 
 ## Options
@@ -77,3 +78,37 @@ The site's state notes each later entry that may have brought such a patient bac
 | A random tag for each withdrawal, which an undo names | It needs no ballots. But a list of opt-outs that is sent every night would grow for ever. |
 | Hashes under a secret of the operator's | No secret reaches all ledger nodes and outlives them: `admin.token` is meant to be replaced. Losing a new one would undo every withdrawal. And a site must find erased patients in its own loads, so it could test a guess anyway. |
 | Hiding at the sites | Every replica would have to be told before the command returns. |
+
+## What building it showed
+
+- **A network with no withdrawals pays too.** A ledger that lost the first withdrawal cannot know that there was one. So after a restart or rebuild with most sites down, `admin.token` used to get bounds from the others, and now gets none.
+  At first any known loss of entries also made all sites missing. The argument does not need that, so it now holds only once a ballot was given out. There it keeps a site that carried out a lost erasure from answering on old snapshots.
+- **Looking for the bytes found two places that reading had missed.** A load's files stay beside the log for 20 s, for slow replicas; an erasure now deletes them at once. And gateways keep each site's list of codes until it is renewed, which stays so.
+- **We first let live writes bring an erased patient back,** as loads do. Each would have put the pseudonym into the ledger again, and had every gateway copy the directory when it was blanked. They are now dropped as the entry is applied. The log must still be scrubbed, with a rest of at least 10 s.
+- **`newSince` takes two snapshots,** and could get two lists. It starts again if they hide different patients. No test reaches that race.
+- **Kept FHIR rows lie under the record that a resource names,** which may have been merged into the erased patient's. Dropping the link with them would have brought that record's later resources back under its old pseudonym.
+- **The first run with 100,000 patients was refused,** by a limit of 4,096 values on JSON bodies. Every test had used a few.
+- **The 16 bytes of an erased patient stay.** Ranks depend on their place, so freeing it needs a new history of the site's list.
+
+## Runs
+
+All were on a busy machine. The history checker passed with `--withdrawals` on seed 7001 (17 faults, among them every kind of loss of the ledger) and 7002 (33 faults, with a restore, an added and a retired site): 83 acknowledged acts, 40 others, and 905 answers. Both ran before live writes were dropped.
+
+`experiments/withdrawals/turn.py` ran once, on 60 million events of 120,000 patients at 6 sites of one replica. It hides and shows 100,000 in turn. Strangers are pseudonyms that no site has, which spare no work. These are medians in ms, and the noise is as large as the differences.
+
+| Query | Nobody withdrawn | 100,000 patients | 100,000 strangers |
+| --- | --- | --- | --- |
+| One code | 16.3 | 15.3 | 14.3 |
+| Everyone | 18.8 | 18.8 | 14.5 |
+| A sequence | 28.9 | 25.3 | 24.9 |
+| With attrition and a breakdown | 34.0 | 26.7 | 31.7 |
+| Coverage | 17.2 | 17.9 | 16.8 |
+| The first after the list changes | 43 | 87 | 60 |
+
+| Command, with Java's start | 1 patient | 100,000 |
+| --- | --- | --- |
+| Hide | 1.2 s | 2.1 s |
+| Undo | 1.1 s | 1.8 s |
+| Erase | 10.3 s | 8.5 s |
+
+The first query after a change fetches the list, and hashes the names of the ranges that changed. That grows with the network's patients, and was not measured at full size.

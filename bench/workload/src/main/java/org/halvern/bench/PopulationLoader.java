@@ -3,6 +3,7 @@ package org.halvern.bench;
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,9 @@ import java.util.stream.IntStream;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.synthetic.Population;
 import org.halvern.synthetic.SyntheticData;
 import org.halvern.synthetic.omop.OmopPopulation;
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PopulationLoader {
   private static final int PATIENTS_PER_BLOCK = 256;
+
+  private static final Duration MOST_WAIT_FOR_TURN = Duration.ofMinutes(15);
 
   private record Chunk(int fromPatient, int toPatient, long events) {}
 
@@ -144,7 +150,7 @@ public final class PopulationLoader {
       try (var spool = new Spool()) {
         data.write(site, chunk.fromPatient(), chunk.toPatient(), spool);
         spool.finish();
-        return client.load(site, spool::copyTo);
+        return sendInTurn(client, site, spool);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -156,6 +162,19 @@ public final class PopulationLoader {
           data.write(site, chunk.fromPatient(), chunk.toPatient(), stream);
           stream.finish();
         });
+  }
+
+  private static HalvernClient.Loaded sendInTurn(HalvernClient client, String site, Spool spool) {
+    Deadline patience = Deadline.after(MOST_WAIT_FOR_TURN);
+    while (true) {
+      try {
+        return client.load(site, spool::copyTo);
+      } catch (Refusal refusal) {
+        if (refusal.code() != ErrorCode.SHORT_OF_MEMORY || patience.passed()) {
+          throw refusal;
+        }
+      }
+    }
   }
 
   /**

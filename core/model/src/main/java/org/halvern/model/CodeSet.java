@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.primitives.Bytes;
 import java.util.AbstractSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A set of codes with no object for each, since a concept set may have hundreds of thousands. Those
  * of the form {@code OMOP:n} are sorted numbers, and the rest sorted texts. Immutable.
+ *
+ * <p>An <em>abridged</em> set has no texts, but only <em>stems</em> with which they all start. It
+ * answers as the whole set would, or throws {@link WithheldCodes}.
  */
 public final class CodeSet extends AbstractSet<String> {
   public static final String ID_STEM = "OMOP:";
@@ -29,13 +35,25 @@ public final class CodeSet extends AbstractSet<String> {
   /** UTF-8 has no such byte. */
   private static final byte[] ABOVE_ALL = {(byte) 0xFF};
 
+  /** Abridged to nothing, so that it can answer no question about a stored code. */
+  public static final CodeSet UNKNOWN =
+      new CodeSet(new long[0], new TextRun(0, 0), List.of(""), Integer.MAX_VALUE);
+
   private final long[] ids;
   private final TextRun texts;
+  private final List<String> stems;
+  private final int size;
 
   /** 0 until it is known. Threads may race to work it out. */
   private int hash;
 
   private CodeSet(long[] ids, TextRun texts) {
+    this(ids, texts, List.of(), ids.length + texts.size());
+  }
+
+  private CodeSet(long[] ids, TextRun texts, List<String> stems, int size) {
+    this.stems = stems;
+    this.size = size;
     this.ids = ids;
     this.texts = texts;
   }
@@ -86,6 +104,13 @@ public final class CodeSet extends AbstractSet<String> {
       set.hash = hash;
       return set;
     }
+
+    /** The same for an abridged copy, of which only the ids have been added. */
+    public CodeSet buildAbridged(int hash, List<String> stems, int size) {
+      var set = new CodeSet(build().ids, new TextRun(0, 0), List.copyOf(stems), size);
+      set.hash = hash;
+      return set;
+    }
   }
 
   public static CodeSet of(Collection<String> codes) {
@@ -99,20 +124,60 @@ public final class CodeSet extends AbstractSet<String> {
 
   /** The sorted n of each value {@code OMOP:n}. They must not be changed. */
   public static long[] conceptIdsIn(Set<String> values) {
-    return of(values).ids;
+    CodeSet set = of(values);
+    if (set.stems.contains("")) {
+      throw new WithheldCodes();
+    }
+    return set.ids;
+  }
+
+  /** The same, for a copy: none if it is {@link #UNKNOWN}. */
+  public long[] knownIds() {
+    return ids;
   }
 
   /** The codes that are no concept's id. */
   public SortedTexts texts() {
+    if (isAbridged()) {
+      throw new WithheldCodes();
+    }
     return texts;
   }
 
-  public static CodeSet union(List<CodeSet> sets) {
-    int half = sets.size() / 2;
-    if (half == 0) {
-      return sets.isEmpty() ? new Builder().build() : sets.getFirst();
+  public boolean isAbridged() {
+    return !stems.isEmpty();
+  }
+
+  public List<String> stems() {
+    return stems;
+  }
+
+  /**
+   * With its texts' code systems in their place, if it has at least so many more texts than those.
+   */
+  public CodeSet abridged(int fewestSaved) {
+    List<String> systems = new ArrayList<>();
+    for (int at = 0; at < texts.size() && texts.size() >= fewestSaved; ) {
+      String code = new String(texts.utf8(at), UTF_8);
+      systems.add(code.contains(":") ? code.substring(0, code.indexOf(':') + 1) : code);
+      at = texts.firstFrom(at + 1, Bytes.concat(systems.getLast().getBytes(UTF_8), ABOVE_ALL));
     }
-    return union(sets.subList(0, half)).merged(union(sets.subList(half, sets.size())), true);
+    if (systems.isEmpty() || texts.size() - systems.size() < fewestSaved) {
+      return this;
+    }
+    var abridged = new CodeSet(ids, new TextRun(0, 0), List.copyOf(systems), size);
+    abridged.hash = hashCode();
+    return abridged;
+  }
+
+  public static CodeSet union(List<CodeSet> sets) {
+    // The smallest first, so that a large one is copied once.
+    var left = new PriorityQueue<>(Comparator.comparingInt(CodeSet::size));
+    left.addAll(sets);
+    while (left.size() > 1) {
+      left.add(left.remove().merged(left.remove(), true));
+    }
+    return left.isEmpty() ? new Builder().build() : left.remove();
   }
 
   public CodeSet without(CodeSet other) {
@@ -121,8 +186,12 @@ public final class CodeSet extends AbstractSet<String> {
 
   /** It is one of the two if it can be, so that it is sent once. */
   private CodeSet merged(CodeSet other, boolean adds) {
-    if (other.isEmpty()) {
+    if (isAbridged() || other.isAbridged()) {
+      throw new WithheldCodes();
+    } else if (other.isEmpty()) {
       return this;
+    } else if (adds && isEmpty()) {
+      return other;
     }
     var all = new LongArrayList(ids.length + other.ids.length);
     for (int own = 0, its = 0; own < ids.length || its < other.ids.length; ) {
@@ -163,6 +232,11 @@ public final class CodeSet extends AbstractSet<String> {
     if (!(value instanceof String code)) {
       return false;
     }
+    for (String stem : stems) {
+      if (code.startsWith(stem)) {
+        throw new WithheldCodes();
+      }
+    }
     long id = idIn(code);
     if (id != NO_ID) {
       return Arrays.binarySearch(ids, id) >= 0;
@@ -183,6 +257,12 @@ public final class CodeSet extends AbstractSet<String> {
         qualifier.isEmpty()
             ? stored.size()
             : stored.firstFrom(from, Bytes.concat(start, ABOVE_ALL));
+    for (String stem : stems) {
+      byte[] first = (qualifier + stem).getBytes(UTF_8);
+      if (stored.firstFrom(from, first) < stored.firstFrom(from, Bytes.concat(first, ABOVE_ALL))) {
+        throw new WithheldCodes();
+      }
+    }
     for (int own = 0, at = from; own < texts.size() && at < to; ) {
       byte[] code = qualifier.isEmpty() ? texts.utf8(own) : Bytes.concat(start, texts.utf8(own));
       for (at = stored.firstFrom(at, code); at < to && stored.compare(at, code) == 0; at++) {
@@ -192,7 +272,10 @@ public final class CodeSet extends AbstractSet<String> {
       }
       if (at < to) {
         byte[] next = stored.utf8(at);
-        own = texts.firstFrom(own + 1, Arrays.copyOfRange(next, start.length, next.length));
+        own =
+            texts.firstFrom(
+                own + 1,
+                qualifier.isEmpty() ? next : Arrays.copyOfRange(next, start.length, next.length));
       }
     }
     return from < to && ids.length > 0 && anyIdIn(stored, qualifier, from, test);
@@ -238,13 +321,13 @@ public final class CodeSet extends AbstractSet<String> {
 
   @Override
   public int size() {
-    return ids.length + texts.size();
+    return size;
   }
 
   @Override
   public Iterator<String> iterator() {
     return Stream.concat(
-            IntStream.range(0, texts.size()).mapToObj(at -> new String(texts.utf8(at), UTF_8)),
+            IntStream.range(0, texts().size()).mapToObj(at -> new String(texts.utf8(at), UTF_8)),
             Arrays.stream(ids).mapToObj(id -> ID_STEM + id))
         .iterator();
   }
@@ -252,7 +335,11 @@ public final class CodeSet extends AbstractSet<String> {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof CodeSet that
-        ? this == that || (Arrays.equals(ids, that.ids) && texts.isSameAs(that.texts))
+        ? this == that
+            || (size == that.size
+                && stems.equals(that.stems)
+                && Arrays.equals(ids, that.ids)
+                && texts.isSameAs(that.texts))
         : super.equals(other);
   }
 
@@ -261,13 +348,26 @@ public final class CodeSet extends AbstractSet<String> {
     int sum = hash;
     if (sum == 0) {
       for (long id : ids) {
-        sum += (ID_STEM + id).hashCode();
+        sum += hashOfId(id);
       }
       for (int at = 0; at < texts.size(); at++) {
-        sum += new String(texts.utf8(at), UTF_8).hashCode();
+        sum += texts.hashOf(at);
       }
       hash = sum;
     }
     return sum;
+  }
+
+  /** That of its text. */
+  private static int hashOfId(long id) {
+    int sum = 0;
+    int power = 1;
+    long rest = id;
+    do {
+      sum += power * ('0' + (int) (rest % 10));
+      power *= 31;
+      rest /= 10;
+    } while (rest > 0);
+    return sum + power * ID_STEM.hashCode();
   }
 }

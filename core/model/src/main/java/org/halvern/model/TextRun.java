@@ -1,5 +1,7 @@
 package org.halvern.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.carrotsearch.hppc.ByteArrayList;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.sorting.IndirectSort;
@@ -57,6 +59,18 @@ final class TextRun implements SortedTexts {
         other.bytes.buffer,
         other.start(its),
         other.start(its + 1));
+  }
+
+  /** That of the text as a string. */
+  int hashOf(int place) {
+    int hash = 0;
+    for (int at = start(place); at < start(place + 1); at++) {
+      if (bytes.buffer[at] < 0) {
+        return new String(utf8(place), UTF_8).hashCode();
+      }
+      hash = 31 * hash + bytes.buffer[at];
+    }
+    return hash;
   }
 
   boolean isSameAs(TextRun other) {

@@ -1,6 +1,7 @@
 package org.halvern.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.query.Selector;
@@ -49,6 +51,35 @@ class CodeSetTest {
       assertThat(set).isEqualTo(CodeSet.of(expected)).hasSameHashCodeAs(expected);
       assertThat(someCodes()).allMatch(code -> set.contains(code) == expected.contains(code));
     }
+  }
+
+  @Test
+  void anAbridgedSetAnswersAsTheWholeOrNotAtAll() {
+    int answers = 0;
+    for (int round = 0; round < 500; round++) {
+      CodeSet whole = CodeSet.of(someCodes());
+      CodeSet abridged = whole.abridged(1);
+      for (String code : abridged.isAbridged() ? someCodes() : Set.<String>of()) {
+        var names = new NameList();
+        names.add(code);
+        var stored = new SortedNames(names, new int[1]);
+        for (Predicate<CodeSet> question :
+            List.<Predicate<CodeSet>>of(
+                set -> set.contains(code),
+                set -> set.anyIn(stored, "", _ -> true),
+                set -> set.anyIn(stored, "ERA:", _ -> true))) {
+          try {
+            assertThat(question.test(abridged)).isEqualTo(question.test(whole));
+            answers++;
+          } catch (WithheldCodes _) {
+            assertThat(abridged.stems()).anyMatch(code::contains);
+          }
+        }
+      }
+    }
+    assertThat(answers).isGreaterThan(1000);
+    assertThatThrownBy(() -> CodeSet.conceptIdsIn(CodeSet.UNKNOWN))
+        .isInstanceOf(WithheldCodes.class);
   }
 
   @Test

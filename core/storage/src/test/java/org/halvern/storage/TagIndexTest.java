@@ -21,6 +21,7 @@ import org.halvern.model.Cancellation;
 import org.halvern.model.CodeSet;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.WithheldCodes;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
@@ -68,6 +69,40 @@ class TagIndexTest {
         ViewCheck.checkSelector(view, events, selector, data);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "40, 20, 30"})
+  void anAbridgedSetFindsTheSameRowsUnlessSomeLackTheirIds(int oddOneIn, int fewest, int most) {
+    var random = new SplittableRandom(3);
+    int withheld = 0;
+    List<Event> events = rows(12_000, oddOneIn, random);
+    events.removeIf(event -> event.details().tags().containsValue("t2"));
+    try (EventStore store = stored(events);
+        StoreView view = store.view(2, List.of())) {
+      for (int i = 0; i < 30; i++) {
+        var codes = new CodeSet.Builder();
+        random
+            .ints(200, 0, CONCEPTS)
+            .forEach(n -> List.of("C:" + n, "OMOP:" + n).forEach(codes::add));
+        CodeSet whole = codes.build();
+        String table = TABLES.get(i % 2);
+        try {
+          assertThat(holders(view, whole.abridged(1), table))
+              .isEqualTo(holders(view, whole, table));
+        } catch (WithheldCodes _) {
+          withheld++;
+        }
+      }
+    }
+    assertThat(withheld).isBetween(fewest, most);
+  }
+
+  private static long[] holders(StoreView view, CodeSet set, String table) {
+    long[] holders = new long[PATIENTS];
+    view.select(byIdOrCode(set, new Selector.Codes(set, List.of("")), table))
+        .markPatients(0, PATIENTS, holders);
+    return holders;
   }
 
   /** Work checks for cancelling at each series, form and row of a tail that it looks at. */
@@ -172,6 +207,10 @@ class TagIndexTest {
                 CodeSet.of(concepts.stream().map(String::valueOf).toList()), List.of("", "C:"))
             : new Selector.AnyOf(
                 concepts.stream().<Selector>map(n -> new Selector.Code("C:" + n)).toList());
+    return byIdOrCode(ids, codes, table);
+  }
+
+  private static Selector byIdOrCode(Set<String> ids, Selector codes, String table) {
     return new Selector.AnyOf(
         List.of(
             new Selector.Tagged(ofTable(ANY, table), "standard_id", ids),

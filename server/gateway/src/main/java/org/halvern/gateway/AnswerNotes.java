@@ -9,14 +9,27 @@ import java.util.Map;
 import org.halvern.gateway.notes.NetworkTrends;
 import org.halvern.gateway.notes.TotalsNotes;
 import org.halvern.language.DataChecks;
+import org.halvern.language.ParsedQuery;
 import org.halvern.model.Months;
+import org.halvern.model.Snapshot;
 import org.halvern.model.query.Census;
+import org.halvern.model.query.Selector;
 
 /**
  * Gathers an answer's notes: from the sites' replies, from their totals, and from its definition.
  */
 final class AnswerNotes {
   private AnswerNotes() {}
+
+  /** Looks the concept sets up in the totals while the sites work. */
+  static void prepare(ParsedQuery query, Snapshot snapshot, Asker asker) {
+    NetworkTrends trends = asker.totals().trendsFor(snapshot, Duration.ZERO);
+    for (Selector codes : query.writtenCodes().values()) {
+      if (codes instanceof Selector.Codes set) {
+        trends.expect(set);
+      }
+    }
+  }
 
   static List<String> of(QueryBody request, QueryResult answer, Asker asker) {
     DataChecks checks = answer.query().dataChecks();

@@ -282,9 +282,12 @@ record Coordinator(
             deadline.endNanos(),
             setting.patients(),
             Maps.transformValues(setting.sites(), SiteVersion::version),
-            found.goneSites());
+            found.goneSites(),
+            question.plan().abridged().size());
     long planBytes = memory.heldBytes();
-    FlowControl.Outcome<Findings> outcome = await(run(demand, setting, memory), abandoned);
+    CompletableFuture<FlowControl.Outcome<Findings>> running = run(demand, setting, memory);
+    AnswerNotes.prepare(question.query(), snapshot, asker);
+    FlowControl.Outcome<Findings> outcome = await(running, abandoned);
     Findings findings = Findings.sum(outcome.parts());
     if (!outcome.missingSites().isEmpty()
         && !(attempt.request.members() && asker.seesCertainMembers())) {

@@ -24,6 +24,7 @@ final class Fields {
   private final String path;
   private final JsonNode object;
   private final Set<String> taken = new HashSet<>();
+  private boolean isPutOff;
 
   Fields(String path, JsonNode object) {
     if (!object.isObject()) {
@@ -149,7 +150,7 @@ final class Fields {
 
   /** The same object, to be read later or not at all. */
   Fields later() {
-    ignore(names().toArray(String[]::new));
+    isPutOff = true;
     return new Fields(path, object);
   }
 
@@ -159,7 +160,7 @@ final class Fields {
 
   <T> T readWhole(Function<Fields, T> reader) {
     T read = reader.apply(this);
-    for (String name : names()) {
+    for (String name : isPutOff ? List.<String>of() : names()) {
       if (!taken.contains(name)) {
         throw unsupported(name);
       }

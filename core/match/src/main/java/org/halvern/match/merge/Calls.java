@@ -8,8 +8,10 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.PreparedPlan;
@@ -31,12 +33,10 @@ final class Calls {
    */
   private static final int FEW_PROBES = 64;
 
-  /** A plan that is no larger than this goes with every call, since any replica may get one. */
-  private static final int SMALL_PLAN_BYTES = 4096;
-
   final List<Findings.Round> rounds = new ArrayList<>();
   final List<Findings.Probed> probed = new ArrayList<>();
   private final PreparedPlan plan;
+  private final SentPlans sent;
   private final Part part;
   private final Directory directory;
   private final List<Source> sources;
@@ -56,6 +56,7 @@ final class Calls {
       Workers workers,
       LongSupplier nanos) {
     this.plan = plan;
+    sent = new SentPlans(plan, sources.size());
     this.part = part;
     this.directory = directory;
     this.sources = sources;
@@ -78,7 +79,10 @@ final class Calls {
   List<@Nullable Reply> round(IntFunction<List<Request.Question>> questions, long patients) {
     long start = nanos.getAsLong();
     boolean opening = rounds.isEmpty();
-    boolean probesAll = !opening || unanswered.cardinality() <= FEW_PROBES;
+    boolean probesAll = !opening || (unanswered.cardinality() <= FEW_PROBES && !sent.isAbridged());
+    if (probesAll) {
+      sent.allowFor(unanswered);
+    }
     ByteSink probes = new ByteSink();
     int[] asked = unanswered.stream().toArray();
     Sets.write(asked, 0, asked.length, plan.plan.probes().events().size(), probes);
@@ -90,20 +94,21 @@ final class Calls {
           List<Request.Question> ownQuestions = questions.apply(source);
           requests[source] =
               opening || own.size() > 0 || !ownQuestions.isEmpty()
-                  ? request(source, own, opening, ownQuestions)
+                  ? sent.withPlan(source, request(source, own, opening, ownQuestions))
                   : null;
         });
     @Nullable Reply[] replies = new Reply[requests.length];
     long[] bytes = new long[2];
-    exchange(requests, replies, bytes);
-    for (int source = 0; source < requests.length; source++) {
-      Reply reply = replies[source];
-      requests[source] =
-          reply != null && reply.planUnknown()
-              ? requireNonNull(requests[source]).withPlan(plan.bytes)
-              : null;
+    while (Stream.of(requests).anyMatch(Objects::nonNull)) {
+      exchange(requests, replies, bytes);
+      for (int source = 0; source < requests.length; source++) {
+        Reply reply = replies[source];
+        requests[source] =
+            reply != null && reply.planUnknown()
+                ? sent.withMore(source, requireNonNull(requests[source]))
+                : null;
+      }
     }
-    exchange(requests, replies, bytes);
     long instants = 0;
     long cells = 0;
     for (int source = 0; source < replies.length; source++) {
@@ -132,7 +137,7 @@ final class Calls {
     boolean census = opening && part.fromRange() == 0;
     return new Request(
         plan.digest,
-        opening || plan.bytes.size() <= SMALL_PLAN_BYTES ? plan.bytes : Slice.EMPTY,
+        Slice.EMPTY,
         part.fromRange(),
         part.toRange(),
         patients.patientCount(),

@@ -1,5 +1,6 @@
 package org.halvern.match.wire;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
@@ -7,19 +8,26 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Program;
 import org.halvern.match.plan.Unit;
+import org.halvern.model.CodeSet;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
+import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
@@ -30,6 +38,12 @@ public final class PreparedPlan {
 
   public static final int MOST_RECORD_BYTES =
       Math.clamp(HeapShare.ONE_PLAN.bytes(), 4 << 20, 128 << 20);
+
+  /** A smaller set stays whole in an abridged plan. */
+  private static final int FEWEST_TEXTS_LEFT_OUT = 64;
+
+  /** Less is not worth the further call to a site that turns out to need it. */
+  private static final int FEWEST_BYTES_LEFT_OUT = 8 << 10;
 
   private record Asked(int unit, Ask ask) {}
 
@@ -45,6 +59,7 @@ public final class PreparedPlan {
   /** Whether its program has a filter that a site must work out before its store sees it. */
   public final boolean hasHomeFilters;
 
+  private final Supplier<Slice> abridged = Suppliers.memoize(() -> abridgedBut(new BitSet()));
   private final Map<Asked, Form> forms = new ConcurrentHashMap<>();
 
   private PreparedPlan(Plan plan, Slice bytes, int recordBytes) {
@@ -67,8 +82,13 @@ public final class PreparedPlan {
    * and then its records.
    */
   public static PreparedPlan of(Plan plan) {
+    return of(plan, set -> set);
+  }
+
+  private static PreparedPlan of(Plan plan, UnaryOperator<CodeSet> sent) {
     ByteSink sets = new ByteSink();
-    Slice records = RecordCodec.encode(plan, new ByteSink(), sets);
+    Slice records =
+        RecordCodec.encode(plan, new ByteSink(), set -> CodeSets.write(sent.apply(set), sets));
     boolean deflated = records.size() >= DEFLATE_FROM_BYTES;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Slice packed = sets.slice();
@@ -81,6 +101,59 @@ public final class PreparedPlan {
       throw new UncheckedIOException(e);
     }
     return new PreparedPlan(plan, Slice.of(bytes.toByteArray()), records.size() + packed.size());
+  }
+
+  /**
+   * The bytes with the large sets {@link CodeSet#abridged}, or the whole plan's if that saves
+   * little. They serve a site whose rows of those code systems all have their concepts' ids.
+   */
+  public Slice abridged() {
+    return abridged.get();
+  }
+
+  /** Whether an abridged plan may lack what the probe of events looks for. */
+  public boolean isProbeOfALargeSet(int probe) {
+    return isLargeSet(plan.probes().events().get(probe));
+  }
+
+  private static boolean isLargeSet(Selector probe) {
+    return probe instanceof Selector.Codes codes
+        && codes.set().texts().size() >= FEWEST_TEXTS_LEFT_OUT;
+  }
+
+  /** The same, with the sets that some of the probes of events look for left whole. */
+  public Slice abridgedBut(BitSet probes) {
+    if (bytes.reader().readSized().size() < FEWEST_BYTES_LEFT_OUT) {
+      return bytes;
+    }
+    List<Selector> others = new ArrayList<>(plan.program().selectors());
+    others.addAll(plan.probes().units());
+    IdentityHashMap<CodeSet, CodeSet> replaced = new IdentityHashMap<>();
+    for (Selector probe : plan.probes().events()) {
+      if (probe instanceof Selector.Codes codes && isLargeSet(codes)) {
+        replaced.put(codes.set(), CodeSet.UNKNOWN);
+      } else {
+        others.add(probe);
+      }
+    }
+    for (Selector part : Selectors.partsOf(others)) {
+      switch (part) {
+        case Selector.Codes codes -> replaced.remove(codes.set());
+        case Selector.Tagged(Selector _, String _, CodeSet values) -> replaced.remove(values);
+        case Selector.Measured(Selector _, Measure.TagNotIn(String _, CodeSet values)) ->
+            replaced.remove(values);
+        default -> {}
+      }
+    }
+    for (int probe : probes.stream().toArray()) {
+      if (plan.probes().events().get(probe) instanceof Selector.Codes codes) {
+        replaced.put(codes.set(), codes.set());
+      }
+    }
+    Slice fewer =
+        of(plan, set -> replaced.computeIfAbsent(set, _ -> set.abridged(FEWEST_TEXTS_LEFT_OUT)))
+            .bytes;
+    return bytes.size() - fewer.size() < FEWEST_BYTES_LEFT_OUT ? bytes : fewer;
   }
 
   public static PreparedPlan read(Slice bytes) {

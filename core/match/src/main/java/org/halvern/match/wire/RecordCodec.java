@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.halvern.model.CodeSet;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +94,11 @@ public final class RecordCodec {
 
   public static Slice encode(Record message) {
     ByteSink out = new ByteSink();
-    return encode(message, out, out);
+    return encode(message, out, set -> CodeSets.write(set, out));
   }
 
   /** The packed sets of codes go apart, since deflating them takes longer than sending them. */
-  static Slice encode(Record message, ByteSink out, ByteSink sets) {
+  static Slice encode(Record message, ByteSink out, Consumer<CodeSet> sets) {
     out.writeUnsigned(VERSION);
     try {
       new Writer(out, sets, new IdentityHashMap<>()).record(message, message.getClass());
@@ -122,7 +123,8 @@ public final class RecordCodec {
     }
   }
 
-  private record Writer(ByteSink out, ByteSink sets, IdentityHashMap<Object, Integer> written) {
+  private record Writer(
+      ByteSink out, Consumer<CodeSet> sets, IdentityHashMap<Object, Integer> written) {
     @SuppressWarnings("EnumOrdinal") // VERSION covers the order of constants too.
     void write(Object value, Kind type) throws ReflectiveOperationException {
       switch (value) {
@@ -140,7 +142,7 @@ public final class RecordCodec {
           Integer earlier = written.putIfAbsent(codes, written.size());
           out.writeUnsigned(earlier == null ? 0 : 1 + earlier);
           if (earlier == null) {
-            CodeSets.write(codes, sets);
+            sets.accept(codes);
           }
         }
         case Collection<?> items -> {

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * A site's answer to a {@link Request}.
  *
- * @param planUnknown whether the request must be sent again with its plan
+ * @param planUnknown whether the request must be sent again with its plan, or with the whole plan
+ *     if it had an abridged one
  * @param holders for each tracked selector, {@link Sections} of the set of its holders; empty if
  *     the site would have it count as held by all
  * @param homes for each unit

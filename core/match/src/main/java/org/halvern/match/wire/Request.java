@@ -37,9 +37,9 @@ public record Request(
     return toRange - fromRange;
   }
 
-  public Request withPlan(Slice bytes) {
+  public Request withPlan(String digest, Slice bytes) {
     return new Request(
-        planDigest,
+        digest,
         bytes,
         fromRange,
         toRange,

@@ -1,9 +1,11 @@
 package org.halvern.storage.read;
 
+import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.model.Cancellation;
 import org.halvern.storage.segment.DetailColumns;
@@ -46,7 +48,7 @@ final class SeriesFinder {
       sieve = null;
     } else {
       tests = new TagTests(details);
-      sieve = new TagSieve(details, segment.series.size(), tests);
+      sieve = new TagSieve(segment, details, tests);
     }
   }
 
@@ -158,8 +160,14 @@ final class SeriesFinder {
       if (resolutions.size() == MOST_REMEMBERED) {
         resolutions.clear();
       }
-      EventFilter forAll = FilterResolver.forSegment(filter, segment, tests);
-      known = new Resolution(forAll, forAll == null ? bySeries(filter) : _ -> forAll);
+      EventFilter forAll =
+          sieve != null && TagSieve.leavesFew(filter)
+              ? null
+              : FilterResolver.forSegment(filter, segment, tests);
+      Supplier<IntFunction<EventFilter>> bySeries = Suppliers.memoize(() -> bySeries(filter));
+      known =
+          new Resolution(
+              forAll, forAll == null ? series -> bySeries.get().apply(series) : _ -> forAll);
       resolutions.put(filter, known);
     }
     return known;

@@ -50,7 +50,14 @@ public record TailView(Layer layer, Visibility visibility) {
     some.stream()
         .mapToObj(layer.tail()::row)
         .filter(this::isLive)
-        .forEach(row -> offer(row, selector.filterOf(row.code()), action));
+        .forEach(row -> offer(row, filterOf(row, selector), action));
+  }
+
+  /** A row that has its ids is not looked up in the sets, which may be abridged. */
+  private static EventFilter filterOf(Tail.Row row, CodeFilter selector) {
+    return selector.sets.stream().anyMatch(set -> TagSieve.mayPass(set.filter(), row))
+        ? selector.filterOf(row.code())
+        : selector.filterOf(row.code().getBytes(UTF_8));
   }
 
   /** The rows that may pass, or null if their concepts do not tell. */

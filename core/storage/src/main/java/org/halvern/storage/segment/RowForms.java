@@ -90,7 +90,7 @@ public final class RowForms {
     long[] read = new long[count];
     for (int at = 0, origin = 0; at < count; at++) {
       origin = startsSeries(at) ? details.distanceOfRowZero(series[at]) : origin;
-      read[at] = origin + rows[at];
+      read[at] = (long) origin + rows[at];
     }
     for (int at = 0; at < count; at++) {
       read[at] = details.endDistance((int) read[at], kinds[at]);

@@ -12,6 +12,7 @@ import org.halvern.node.work.Priority;
  * @param patients how many each site of its snapshot has
  * @param versions of those sites
  * @param goneSites those of them that are missing for good
+ * @param planBytes what each part sends to each site
  */
 public record Demand(
     String token,
@@ -20,7 +21,8 @@ public record Demand(
     long deadlineNanos,
     Map<String, Integer> patients,
     Map<String, Long> versions,
-    Set<String> goneSites) {
+    Set<String> goneSites,
+    int planBytes) {
   long allPatients() {
     return patients.values().stream().mapToLong(count -> count).sum();
   }

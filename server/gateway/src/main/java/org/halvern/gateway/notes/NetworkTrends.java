@@ -41,6 +41,7 @@ public final class NetworkTrends {
   /** As {@link FutureEvents}, at the site that has the most such patients. */
   record Future(String site, int patients, int lastDayOfAll, int lastDayOfAny) {}
 
+  private static final int LARGE_SET = 64;
   private static final int BYTES_PER_FUTURE = 48;
 
   final IntObjectHashMap<Future> futureByPlace = new IntObjectHashMap<>();
@@ -142,6 +143,13 @@ public final class NetworkTrends {
                   && site.patients[SiteColumns.WHOLE_SITE] > 0;
             })
         .toList();
+  }
+
+  /** Finds the places of a large set ahead of the notes. They are remembered. */
+  public void expect(Selector.Codes set) {
+    if (set.set().size() >= LARGE_SET) {
+      var _ = placesOf(set);
+    }
   }
 
   /** Of the codes that the selector names. Some may come twice. */

@@ -32,7 +32,8 @@ class AdmissionTest {
 
     Query(String token, long cost, long limit) {
       Demand demand =
-          new Demand(token, cost, time.nanos(), time.nanos() + limit, Map.of(), Map.of(), Set.of());
+          new Demand(
+              token, cost, time.nanos(), time.nanos() + limit, Map.of(), Map.of(), Set.of(), 0);
       loop.run(() -> admission.enter(demand, 1, outcome, given -> givePlaceUp = given));
     }
 

@@ -20,7 +20,7 @@ So the usual set of 73 concepts should cost some tens of microseconds, and one o
 | Option | Why not, or why |
 | --- | --- |
 | Drop the branch for rows without ids | It loses rows. |
-| A site asks for the codes if it has such rows | Every site has some, since births and periods have no ids. The answer's unmatched codes, and its note on events from no OMOP table, need the codes at every site anyway. It adds a round, and a second plan. Not built. |
+| A site asks for the codes if it has such rows | Every site has some, since births and periods have no ids. The answer's unmatched codes, and its note on events from no OMOP table, need the codes at every site anyway. It adds a round, and a second plan. [Built later](atlas-at-size.md#abridged-plans), for 60 sites. |
 | A copy of the vocabulary at each site | 773 MB a replica, and a new way for a site to be behind. Not built. |
 | **Always send them, packed, and read them only where needed** | No new protocol. A site with one corrected row pays for that row. |
 

@@ -17,7 +17,8 @@ public final class RepeatedTags {
     int number = key.length() + 1;
     return stored.equals(key)
         || (stored.length() > number
-            && stored.startsWith(key + "#")
+            && stored.charAt(key.length()) == '#'
+            && stored.startsWith(key)
             && stored.chars().skip(number).allMatch(digit -> '0' <= digit && digit <= '9'));
   }
 
@@ -29,7 +30,7 @@ public final class RepeatedTags {
 
   public static boolean hasAny(Map<String, String> tags, String key, Set<String> values) {
     for (Map.Entry<String, String> tag : tags.entrySet()) {
-      if (values.contains(tag.getValue()) && isOf(tag.getKey(), key)) {
+      if (isOf(tag.getKey(), key) && values.contains(tag.getValue())) {
         return true;
       }
     }

@@ -78,6 +78,12 @@ class TagIndexTest {
     int withheld = 0;
     List<Event> events = rows(12_000, oddOneIn, random);
     events.removeIf(event -> event.details().tags().containsValue("t2"));
+    events.replaceAll(
+        event -> {
+          var tags = new TreeMap<>(event.details().tags());
+          tags.put("source", event.code());
+          return event.with(event.details().withTags(ImmutableSortedMap.copyOf(tags)));
+        });
     try (EventStore store = stored(events);
         StoreView view = store.view(2, List.of())) {
       for (int i = 0; i < 30; i++) {
@@ -100,7 +106,13 @@ class TagIndexTest {
 
   private static long[] holders(StoreView view, CodeSet set, String table) {
     long[] holders = new long[PATIENTS];
-    view.select(byIdOrCode(set, new Selector.Codes(set, List.of("")), table))
+    Selector withoutIds =
+        new Selector.Measured(ANY, new Measure.TagNotIn("has_ids", Set.of("yes")));
+    view.select(
+            new Selector.AnyOf(
+                List.of(
+                    byIdOrCode(set, new Selector.Codes(set, List.of("")), table),
+                    new Selector.Tagged(withoutIds, "source", set))))
         .markPatients(0, PATIENTS, holders);
     return holders;
   }

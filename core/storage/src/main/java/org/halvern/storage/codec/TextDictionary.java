@@ -109,17 +109,16 @@ public final class TextDictionary {
 
   /** Passes on, in order, those texts of one stem that have one of the increasing endings. */
   public void forEachWith(Stretch ofStem, long[] wanted, IntConsumer action) {
-    int at = endings.lowerBound(ofStem.first, ofStem.end, 0);
-    for (int next = 0; at < ofStem.end && next < wanted.length; ) {
-      long ending = endings.get(at);
-      if (ending == wanted[next]) {
-        action.accept(at++);
-        next++;
-      } else if (ending < wanted[next]) {
-        at = endings.lowerBound(at + 1, ofStem.end, Math.min(wanted[next], HIGHEST_ENDING + 1));
-      } else {
-        int found = Arrays.binarySearch(wanted, next + 1, wanted.length, ending);
-        next = found < 0 ? ~found : found;
+    var cursor = new SortedCursor(endings, ofStem.first, ofStem.end);
+    for (int next = 0; next < wanted.length && wanted[next] <= HIGHEST_ENDING; ) {
+      long ending = cursor.seek(Math.max(0, wanted[next]));
+      if (ending == wanted[next++]) {
+        action.accept(cursor.index());
+      }
+      for (int step = 1; next < wanted.length && wanted[next] < ending; ) {
+        boolean leaps = next + step < wanted.length && wanted[next + step] < ending;
+        next += leaps ? step : 1;
+        step = leaps ? 2 * step : Math.max(1, step / 2);
       }
     }
   }

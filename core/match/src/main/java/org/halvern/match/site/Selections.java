@@ -82,6 +82,20 @@ final class Selections {
     workers.run(tasks.size(), task -> tasks.get(task).run());
   }
 
+  /** The same of any selectors, in a few tasks. A trial reads every segment, on one thread. */
+  void prepare(Stream<Integer> selectors, Workers workers) {
+    List<Runnable> all =
+        selectors.flatMap(each -> of(each, false).preparations().stream()).toList();
+    int tasks = Math.min(all.size(), sitePatients / Opening.SLICE_PATIENTS);
+    workers.run(
+        tasks,
+        task -> {
+          for (int at = task; at < all.size(); at += tasks) {
+            all.get(at).run();
+          }
+        });
+  }
+
   private boolean isWritten(int selector) {
     return program.selectors().get(selector) instanceof Selector.Written;
   }

@@ -9,18 +9,17 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.halvern.model.Event;
-import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.RowSource;
 import org.halvern.storage.write.StandingRows;
 
 /**
- * Finds the few rows past revision 1 that have certain tags. It reads each segment once, so asking
+ * Finds the few rows past revision 1 that have certain tags. It reads each row once, so asking
  * often costs next to nothing while there are none. Safe for many threads.
  */
 public final class WatchedCorrections {
   private final Predicate<Map<String, String>> isWatched;
-  private final Cache<RowSource, Set<Integer>> bySegment =
+  private final Cache<RowSource, Search> searches =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   public WatchedCorrections(Predicate<Map<String, String>> isWatched) {
@@ -38,10 +37,11 @@ public final class WatchedCorrections {
     var standing = new StandingRows(rows.pin.state);
     for (Layer layer : rows.pin.state.layers()) {
       RowSource source = layer.source();
-      Set<Integer> watched =
-          source instanceof Segment ? bySegment.get(source, _ -> search(layer)) : search(layer);
+      Set<Integer> watched = searches.get(source, _ -> new Search()).through(layer);
       for (int row : List.copyOf(watched)) {
-        if (source.born(row) <= throughStamp && standing.stands(source, row)) {
+        if (row < layer.rows()
+            && source.born(row) <= throughStamp
+            && standing.stands(source, row)) {
           Event event = source.event(row, rows.patients);
           if (isOpen.test(event)) {
             found.add(event);
@@ -54,15 +54,21 @@ public final class WatchedCorrections {
     return found;
   }
 
-  private Set<Integer> search(Layer layer) {
-    RowSource source = layer.source();
-    Set<Integer> watched = ConcurrentHashMap.newKeySet();
-    int rows = source.hasCorrections(layer.rows()) ? layer.rows() : 0;
-    for (int row = 0; row < rows; row++) {
-      if (source.revision(row) > 1 && isWatched.test(source.variant(row).tags())) {
-        watched.add(row);
+  /** Of a segment, or of a tail as far as it has been read. */
+  private final class Search {
+    private final Set<Integer> watched = ConcurrentHashMap.newKeySet();
+    private int searched;
+
+    synchronized Set<Integer> through(Layer layer) {
+      RowSource source = layer.source();
+      int rows = searched < layer.rows() && source.hasCorrections(layer.rows()) ? layer.rows() : 0;
+      for (int row = searched; row < rows; row++) {
+        if (source.revision(row) > 1 && isWatched.test(source.variant(row).tags())) {
+          watched.add(row);
+        }
       }
+      searched = Math.max(searched, layer.rows());
+      return watched;
     }
-    return watched;
   }
 }

@@ -42,7 +42,13 @@ record FilteredSet(Selector.Codes codes, EventFilter filter) {
     if (some != null && some.getCardinality() < codes.set().size()) {
       some.stream().filter(series -> codes.has(table.codes.get(series))).forEach(marks::set);
     } else {
-      codes.forEachIn(new CodesOfSeries(table), marks::set);
+      codes.forEachIn(
+          new CodesOfSeries(table),
+          series -> {
+            if (some == null || some.contains(series)) {
+              marks.set(series);
+            }
+          });
     }
   }
 

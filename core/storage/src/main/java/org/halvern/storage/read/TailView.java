@@ -96,10 +96,14 @@ public record TailView(Layer layer, Visibility visibility) {
           when tagged.key.equals(NewerTags.STANDARD_ID) || tagged.key.equals(NewerTags.SOURCE_ID) ->
           concepts.mayHave(tagged.ids, tagged.key.equals(NewerTags.STANDARD_ID), layer.rows());
       case EventFilter.Measured(Measure.TagNotIn(String key, var values))
-          when (key.equals(NewerTags.HAS_IDS) && values.contains(NewerTags.YES))
-              || (key.equals(AsWritten.TABLE) && values.containsAll(AsWritten.TABLES)) ->
-          concepts.unusualAmong(layer.rows());
-      case EventFilter.Measured(Measure.Amended _) -> concepts.unusualAmong(layer.rows());
+          when key.equals(NewerTags.HAS_IDS) && values.contains(NewerTags.YES) ->
+          concepts.withoutIds(layer.rows());
+      case EventFilter.Measured(Measure.StandardConcept(boolean hasId)) when !hasId ->
+          concepts.withoutIds(layer.rows());
+      case EventFilter.Measured(Measure.TagNotIn(String key, var values))
+          when key.equals(AsWritten.TABLE) && values.containsAll(AsWritten.TABLES) ->
+          concepts.ofNoTable(layer.rows());
+      case EventFilter.Measured(Measure.Amended _) -> concepts.amended(layer.rows());
       default -> null;
     };
   }

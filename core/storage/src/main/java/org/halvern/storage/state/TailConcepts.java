@@ -52,37 +52,57 @@ public final class TailConcepts {
   private final Tail tail;
   private final Chains standard = new Chains();
   private final Chains source = new Chains();
-  private final BitSet unusual = new BitSet();
+  private final BitSet withoutIds = new BitSet();
+  private final BitSet ofNoTable = new BitSet();
+  private final BitSet amended = new BitSet();
+
+  /** Those with a further value of a concept's tag, or with an id that is no number. */
+  private final BitSet unchained = new BitSet();
+
   private int indexed;
 
   TailConcepts(Tail tail) {
     this.tail = tail;
   }
 
-  /**
-   * Of the first so many rows, all but those of a clinical OMOP table that have their ids and are
-   * not {@link AsWritten#isAmended amended}.
-   */
-  public synchronized BitSet unusualAmong(int rows) {
+  private void index(int rows) {
     for (; indexed < rows; indexed++) {
-      Map<String, String> tags = tail.content(indexed).details().tags();
+      Content content = tail.content(indexed);
+      Map<String, String> tags = content.details().tags();
       boolean hasStandard = standard.add(tags, NewerTags.STANDARD_ID);
       boolean hasSource = source.add(tags, NewerTags.SOURCE_ID);
-      boolean isUsual =
-          hasStandard
-              && hasSource
-              && NewerTags.YES.equals(tags.get(NewerTags.HAS_IDS))
-              && AsWritten.TABLES.contains(tags.getOrDefault(AsWritten.TABLE, ""))
-              && ConceptTags.valuesIn(tags).length > 0
-              && !AsWritten.isAmended(tags);
-      unusual.set(indexed, !isUsual);
+      if (!content.isRetraction()) {
+        unchained.set(
+            indexed, !hasStandard || !hasSource || ConceptTags.valuesIn(tags).length == 0);
+        withoutIds.set(indexed, !NewerTags.YES.equals(tags.get(NewerTags.HAS_IDS)));
+        ofNoTable.set(indexed, !AsWritten.TABLES.contains(tags.getOrDefault(AsWritten.TABLE, "")));
+        amended.set(indexed, AsWritten.isAmended(tags));
+      }
     }
-    return unusual.get(0, rows);
   }
 
-  /** Those, and the rows whose standard or else source concept has one of the sorted ids. */
+  /** Of the first so many rows, the events that are not marked as having their ids. */
+  public synchronized BitSet withoutIds(int rows) {
+    index(rows);
+    return withoutIds.get(0, rows);
+  }
+
+  /** Likewise those of no clinical OMOP table. */
+  public synchronized BitSet ofNoTable(int rows) {
+    index(rows);
+    return ofNoTable.get(0, rows);
+  }
+
+  /** Likewise those that are {@link AsWritten#isAmended amended}. */
+  public synchronized BitSet amended(int rows) {
+    index(rows);
+    return amended.get(0, rows);
+  }
+
+  /** Likewise those whose standard or else source concept may have one of the sorted ids. */
   public synchronized BitSet mayHave(long[] ids, boolean asStandard, int rows) {
-    BitSet found = unusualAmong(rows);
+    index(rows);
+    BitSet found = unchained.get(0, rows);
     (asStandard ? standard : source).mark(ids, found);
     return found.get(0, rows);
   }

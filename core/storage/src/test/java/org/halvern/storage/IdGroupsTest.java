@@ -98,6 +98,27 @@ final class IdGroupsTest {
   }
 
   @Test
+  void aLookupOutlivesTheGroupsThatCompactionEmptied() {
+    List<Segment> segments = store.head().state().segmentFiles();
+    IdGroup first = segments.getFirst().place.group();
+    assertThat(segments.getFirst().tryRetain()).isTrue();
+    try (var lookup = new IdLookup(List.of(segments.getFirst()))) {
+      assertThat(store.apply(2, events(0, EVENTS, 2))).isEqualTo(new BatchOutcome.Applied(EVENTS));
+      store.expireBefore(2);
+      store.compact();
+      store.maintenance().groupIds();
+      assertThat(segments.getFirst().place.group()).isNotSameAs(first);
+      List<Segment> asked = new ArrayList<>();
+      lookup.forEachWith(new EventId("e0").key, asked::add);
+      assertThat(asked).containsExactly(segments.getFirst());
+    } finally {
+      segments.getFirst().release();
+    }
+    assertThat(store.head().state().segmentFiles()).allMatch(Segment::isGrouped);
+    assertThat(store.apply(3, events(0, EVENTS, 1))).isEqualTo(new BatchOutcome.Applied(0));
+  }
+
+  @Test
   void loadsPreparedTogetherStillSeeEachOther() {
     try (PreparedBulk first = store.prepare(bulk("first", events(EVENTS, EVENTS + 600, 1)));
         PreparedBulk second =

@@ -36,7 +36,7 @@ So an abridged `CodeSet` keeps its ids and its code systems. Asked about a code 
 
 A site falls back if it has rows of release 0.2.0, FHIR or event files in those code systems, or one correction that changed a code. It then costs what it did before, and a round trip more. A gateway could remember such sites, and does not.
 
-The first version fell back at every site with live writes, which the test on a store and then a run under writes showed. The tail looked each row's code up before it had seen that the row has ids, and tested the tag `source` before `has_ids`.
+The first version fell back at every site with live writes, which the test on a store and then a run under writes showed. The tail looked each row's code up before it had seen that the row has ids, tested the tag `source` before `has_ids`, and looked every tag's value up before its key.
 
 ## What each change gained
 
@@ -53,6 +53,9 @@ Shares are of one site's or the gateway's samples, before and after.
 | An entry with several branches needs one of their rarest sets (`RarestCover`). | Definition 254: 3.8 MB | 1.8 |
 | Abridged plans, with one site in four still getting the whole | 978 kB of requests | 373 |
 | The bitmaps of tables and of rows without ids are kept for each segment. With the two above: | Sites 100 ms | 79 |
+| Matching at home is back where most who enter lack a rule's rare set, and `FIRST` is known not to empty a stage. I had missed that home matches settle those who count only for attrition. | Definition 1228: 2.8 MB | 0.24 |
+| A set's ids are merged with an unpacked block, and not each searched for (`SortedCursor`). | 5.9% of a site | 4.3% |
+| With a tail of live writes: no selector looks at retractions, and no query unpacks corrections again. | Sites 91 ms | 83 |
 
 Three more changes shorten the wait and not the work. The answer was flushed to the socket after each of its 35 counts, which is Jackson's default. The notes' codes are now looked up while the sites work. A site's task had 8,192 patients, which is 25 ms for rows with ends, and now has an eighth of that.
 

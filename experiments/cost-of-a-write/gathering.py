@@ -47,13 +47,14 @@ def simulate(name: str, rates: list[float], rule: Rule) -> None:
                 entries, queue = entries + 1, []
     waits.sort()
     mean, p50, p99 = sum(waits) / len(waits), waits[len(waits) // 2], waits[len(waits) * 99 // 100]
-    print(f"{name:28} {entries / SECONDS:4.0f} entries/s; ms: mean {mean * 1e3:4.1f} p50 {p50 * 1e3:4.1f} p99 {p99 * 1e3:3.0f}")
+    print(f"{name:28} {entries / SECONDS:4.0f} entries a second", end="; ")
+    print(f"ms: mean {mean * 1e3:4.1f}, p50 {p50 * 1e3:4.1f}, p99 {p99 * 1e3:3.0f}")
 
 
 for millis in 15, 40, 90:
     simulate(f"sites, timer {millis}", SITES, by_timer(millis / 1e3, 8))
-for millis, most in (60, 60), (100, 50), (100, 100), (150, 75), (200, 50), (200, 100), (300, 100):
+for millis, most in (60, 60), (90, 90), (100, 50), (150, 75), (200, 50), (200, 100), (300, 100):
     simulate(f"sites, worth {millis}, most {most}", SITES, by_count(millis / 1e3, most / 1e3))
 simulate("ledger, timer 5", LEDGER, by_timer(0.005, 500))
-for millis, most in (20, 10), (30, 15), (60, 30):
+for millis, most in (20, 10), (25, 25), (60, 30):
     simulate(f"ledger, worth {millis}, most {most}", LEDGER, by_count(millis / 1e3, most / 1e3))

@@ -172,6 +172,7 @@ public final class MemoryNetwork {
           requests.add(request);
           patientsOfCall.add(stored.directory().sites().get(name));
           SiteMatcher matcher = forgetsPlans ? new SiteMatcher(name) : site.matcher;
+          var _ = matcher.heapBytesOfPlan(request); // As a replica does first.
           Reply reply =
               matcher.answer(
                   request,

@@ -29,7 +29,7 @@ public record Demand(
 
   /** As a {@link Priority} states it. */
   long scaledCost() {
-    return (long) (costNanos / FlowSettings.scaleOf(allPatients()));
+    return (long) (costNanos / FlowSettings.scaleOf((double) allPatients()));
   }
 
   boolean isHeavy() {

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -23,6 +25,7 @@ import org.halvern.match.wire.PreparedPlan;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Selector;
 import org.halvern.reference.Reference;
@@ -44,17 +47,30 @@ class MaxCountTest {
         seed ->
             check(
                 seed,
-                new QueryGenerator(seed).next(),
+                TinyDomain.parse(new QueryGenerator(seed).next()),
                 new TimelineGenerator(seed).patients(24, SITES)));
   }
 
   @Test
   void itHoldsForStudies() {
+    checkStudies(StudyGenerator::query);
+  }
+
+  @Test
+  void itHoldsForSitesValuesAndTime() {
+    checkStudies(generator -> generator.queryOfAllKinds(SITES));
+  }
+
+  private static void checkStudies(Function<StudyGenerator, String> text) {
     checkAll(
         seed -> {
           StudyGenerator generator = new StudyGenerator(seed, 1);
           try {
-            return check(seed, generator.query(), generator.patients(24, SITES));
+            ParsedQuery query =
+                ParsedQuery.parse(text.apply(generator))
+                    .onSnapshot(Snapshot.CURRENT_RULES, Optional.of(generator.today()))
+                    .expand(TinyDomain.VOCABULARY);
+            return check(seed, query, generator.patients(24, SITES));
           } catch (Refusal refusal) {
             assertThat(refusal).hasMessageContaining("steps and guards");
             return false;
@@ -68,7 +84,7 @@ class MaxCountTest {
         .isGreaterThan(SEEDS / 10);
   }
 
-  private static boolean check(int seed, String text, List<SiteEvent> all) {
+  private static boolean check(int seed, ParsedQuery query, List<SiteEvent> all) {
     Random random = new Random(new SplittableRandom(~seed).nextLong());
     Set<String> missing =
         Set.copyOf(List.of(SITES.get(random.nextInt(3)), SITES.get(random.nextInt(3))));
@@ -94,7 +110,6 @@ class MaxCountTest {
                       Double.NaN,
                       "")));
     }
-    ParsedQuery query = TinyDomain.parse(text);
     boolean attrition = seed % 3 == 0;
     Planner.Output output = seed % 4 == 0 ? Planner.Output.INDEX : Planner.Output.NONE;
     PreparedPlan plan = MemoryNetwork.plan(query, attrition, output);
@@ -111,7 +126,7 @@ class MaxCountTest {
 
     long loosest = findings.certain() + findings.undetermined();
     assertThat(most)
-        .as("seed %d: %s without %s", seed, text, missing)
+        .as("seed %d: %s without %s", seed, query.text(), missing)
         .isBetween(
             (long) new Reference(query.query()).members(SiteEvent.pooled(events)).size(), loosest);
     return most < loosest;

@@ -31,19 +31,23 @@ class RandomReportsTest {
   @Test
   void reportsAreExactAndLeaveTheCohortAlone() {
     assertThat(
-            IntStream.range(0, SEEDS)
+            IntStream.range(-SEEDS / 2, SEEDS)
                 .parallel()
                 .filter(RandomReportsTest::reportsOnSomeone)
                 .count())
         .isGreaterThan(SEEDS / 3);
   }
 
+  /** A negative seed mixes sites, values and time. */
   private static boolean reportsOnSomeone(int seed) {
     var generator = new StudyGenerator(seed, seed % 3 == 0 ? 1 : 20);
     if (seed % 4 == 1) {
       generator.comparingValues();
     }
-    String text = (seed % 4 == 2 ? generator.askingAbout(SITES) : generator).queryWithReports();
+    String text =
+        seed < 0
+            ? generator.withReports(generator.queryOfAllKinds(SITES))
+            : (seed % 4 == 2 ? generator.askingAbout(SITES) : generator).queryWithReports();
     ParsedQuery query;
     try {
       query =
@@ -59,7 +63,7 @@ class RandomReportsTest {
     var network = new MemoryNetwork(events);
     network.chooser = MemoryNetwork.anyStrategy(seed);
     PreparedPlan plan =
-        MemoryNetwork.plan(query, seed % 2 == 0, OUTPUTS.get(seed % OUTPUTS.size()));
+        MemoryNetwork.plan(query, seed % 2 == 0, OUTPUTS.get(Math.floorMod(seed, OUTPUTS.size())));
     var reference = new Reference(query.query());
     var expected = new ReportSums();
     SiteEvent.pooled(events).stream()

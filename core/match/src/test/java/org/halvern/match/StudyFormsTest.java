@@ -51,6 +51,9 @@ class StudyFormsTest {
   /** Those below this ask about sites and values. */
   private static final int OF_SITES = -4_000_000;
 
+  /** Those below this mix sites, values and time. */
+  private static final int MIXED = -5_000_000;
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
@@ -91,6 +94,9 @@ class StudyFormsTest {
     }
 
     private static String queryOfSites(StudyGenerator generator, int seed) {
+      if (seed < MIXED) {
+        return generator.queryOfAllKinds(SITES);
+      }
       if (seed % 4 < -1) {
         generator.comparingValues();
       }
@@ -141,6 +147,7 @@ class StudyFormsTest {
 
   private static Stream<Case> cases(int share) {
     return Streams.concat(
+            IntStream.range(MIXED - SEEDS / share / 4, MIXED),
             IntStream.range(OF_SITES - SEEDS / share, OF_SITES),
             IntStream.range(DATED - SEEDS / share / 2, DATED),
             IntStream.range(SEPARATE - SEEDS / share, SEPARATE),

@@ -194,15 +194,38 @@ public final class StudyGenerator {
             : text.substring(cohort));
   }
 
+  /** A short one that mixes the forms of sites, values and time. */
+  public String queryOfAllKinds(List<String> names) {
+    sites = names;
+    comparesValues = true;
+    hasToday = random.nextBoolean();
+    String headers =
+        pick("", "BY DAY; ") + pick("", "AS OF TODAY; ", "AS OF \"%s\"; ".formatted(date()));
+    String step = withGuardsOfSites(random.nextInt(2));
+    String cohort =
+        pick(
+            step,
+            "TODAY AND %s(%s) %s".formatted(count(), step, window()),
+            "%s THEN %s".formatted(operand(0), step),
+            "%s THEN %s".formatted(step, operand(0)),
+            "%s AND NOT (%s)".formatted(operand(0), step),
+            "((%s) OR %s)".formatted(step, operand(0)));
+    return headers + cohort + pick("", exits(1));
+  }
+
   /** One with rows of a table and, if it can have that, the time to an outcome. */
   public String queryWithReports() {
-    String cohort =
+    return withReports(
         switch (random.nextInt(4)) {
           case 0 -> queryOnADay();
           case 1 -> query();
           case 2 -> "(%s AND NOT \"C\") OR (%s)".formatted(operand(0), pattern(1));
           default -> "BY DAY; " + operand(1) + exits(1);
-        };
+        });
+  }
+
+  /** Each report is named by its number. */
+  public String withReports(String cohort) {
     StringBuilder text = new StringBuilder(cohort).append(';');
     for (int row = 0; row < 3; ) {
       String guard = pick(test(1), count() + code() + " " + window());

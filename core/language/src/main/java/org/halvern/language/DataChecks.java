@@ -298,7 +298,11 @@ public final class DataChecks {
         .filter(CharacterErrors::hasCurlyQuote)
         .findFirst()
         .ifPresent(text -> notes.add(CharacterErrors.readAsOneText(text)));
-    pairs.forEach(pair -> pair.addNotes(census, notes));
+    for (PairChecks pair : pairs) {
+      pair.addNotes(census, notes);
+      noteIdleConversions(
+          pair.compared().of(), pair.compared().unit(), census.units(pair.unitProbe()), notes);
+    }
     if (has(census, Trait.MOVED_DATE)) {
       notes.add(
           "Some of these events have a date alone, and were moved by hours to keep a known order. That can matter at a window's edge: start the query with BY DAY; to compare dates.");
@@ -330,6 +334,11 @@ public final class DataChecks {
         });
     for (Compared compared : comparisons) {
       notePassedUnits(compared.comparison(), census.units(compared.probe()), notes);
+      noteIdleConversions(
+          compared.comparison().of(),
+          compared.comparison().unit(),
+          census.units(compared.probe()),
+          notes);
       if (census.isOfManyOnly() && compared.comparison().unit() instanceof Selector.Unit.Unstated) {
         notes.add(
             "This token is not told of units that few patients have, so any values in those are compared as they are. Write the unit after the number to leave them out.");
@@ -353,6 +362,32 @@ public final class DataChecks {
       notes.add(
           "%s stored in several units: %s. Their numbers were compared as they are, as OHDSI's tools do. Name the unit to compare only those in it."
               .formatted(UnitRules.subject(stored.values()), UnitRules.list(stored.keySet())));
+    }
+  }
+
+  /**
+   * A mistyped unit converts nothing, and the number would be read in a unit that was not meant.
+   */
+  private static void noteIdleConversions(
+      Selector values, Selector.Unit named, Map<String, String> units, Set<String> notes) {
+    if (!(named instanceof Selector.Unit.Unstated) || units.isEmpty() || !converts(values)) {
+      return;
+    }
+    List<String> targets =
+        Selectors.partsOf(List.of(values)).stream()
+            .flatMap(
+                part ->
+                    part instanceof Selector.Converted converted
+                        ? Stream.of(converted.conversion().to())
+                        : Stream.empty())
+            .distinct()
+            .toList();
+    if (targets.stream()
+        .map(Selector.Unit.Stated::new)
+        .noneMatch(target -> units.keySet().stream().anyMatch(target::admits))) {
+      notes.add(
+          "No value came into %s by CONVERTING, so the numbers were compared in %s. Check the unit that it converts from."
+              .formatted(UnitRules.list(targets), UnitRules.list(units.keySet())));
     }
   }
 

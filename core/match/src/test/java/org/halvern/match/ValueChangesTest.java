@@ -86,6 +86,25 @@ class ValueChangesTest {
   }
 
   @Test
+  void aConversionThatLeavesAllValuesInAnotherUnitIsNoted() {
+    var network = new MemoryNetwork(List.of(result("a", "p", 0, 80, "umol/L")));
+    Function<String, String> notes =
+        text -> {
+          DataChecks checks = ParsedQuery.parse(text).dataChecks();
+          return checks.notes(network.run(text).census(checks.probes())).toString();
+        };
+    String define = "DEFINE cr = \"CR\" CONVERTING \"%s\" TO \"%s\" TIMES 2; ";
+    for (String cohort : List.of("cr > 1.5", RISE)) {
+      assertThat(notes.apply(define.formatted("mmol/L", "mg/dL") + cohort))
+          .contains("No value came into \"mg/dL\"", "compared in \"umol/L\"");
+      assertThat(notes.apply(define.formatted("µmol/L", "mg/dL") + cohort))
+          .doesNotContain("No value came");
+      assertThat(notes.apply(define.formatted("mg/dL", "µmol/l") + cohort))
+          .doesNotContain("No value came");
+    }
+  }
+
+  @Test
   void longWindowsAreExact() {
     Random random = new Random(1);
     List<SiteEvent> events = new ArrayList<>();

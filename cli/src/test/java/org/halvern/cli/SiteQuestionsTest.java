@@ -125,6 +125,9 @@ class SiteQuestionsTest {
     ask("--sites=a,b", "\"ONLY:two\"");
     assertThat(CLUSTER.run("audit", "--site=b").succeeded().out()).contains("ONLY:two");
     assertThat(CLUSTER.run("audit", "--site=c").succeeded().out()).doesNotContain("ONLY:two");
+    assertThat(CLUSTER.run("audit", "--act=sites", "--limit=1").succeeded().out())
+        .contains("query+sites at a,b on ");
+    assertThat(CLUSTER.run("audit", "--site=b").succeeded().out()).doesNotContain(" at a,b");
 
     CLUSTER.kill(List.of(CLUSTER.node("c-1")));
     try {

@@ -123,13 +123,20 @@ public final class AuditCommand extends HalvernCommand {
     String subject =
         CharMatcher.whitespace().trimAndCollapseFrom(entry.path("subject").asText(), ' ');
     return printable(
-        "%s  %s  %s  %s%s%s  %s"
+        "%s  %s  %s  %s%s%s%s  %s"
             .formatted(
                 entry.path("number").asText(),
                 Instant.parse(entry.path("time").asText()).truncatedTo(ChronoUnit.SECONDS),
                 entry.path("who").asText(),
                 entry.path("act").asText(),
                 entry.path("options").valueStream().map(o -> "+" + o.asText()).collect(joining()),
+                entry.has("sites")
+                    ? entry
+                        .get("sites")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .collect(joining(",", " at ", ""))
+                    : "",
                 entry.has("snapshot") ? " on " + entry.path("snapshot").asText() : "",
                 Ascii.truncate(
                     subject + (entry.has("shortened") ? "..." : ""), LINE_CHARS, "...")));

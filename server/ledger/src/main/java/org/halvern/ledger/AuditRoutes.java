@@ -69,7 +69,14 @@ public final class AuditRoutes {
     AuditPage page = trail.read(ownSite == null ? site : ownSite, read);
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode entries = body.putArray("entries");
-    page.getEntriesList().forEach(entry -> describe(entry, entries.addObject()));
+    for (AuditEntry entry : page.getEntriesList()) {
+      ObjectNode json = entries.addObject();
+      describe(entry, json);
+      // A site could tell from them where its patients' other events are.
+      if (ownSite == null && entry.getOptionsList().contains("sites")) {
+        entry.getSitesList().forEach(json.putArray("sites")::add);
+      }
+    }
     if (page.getNextBefore() > 0) {
       body.put("nextBefore", page.getNextBefore());
     }

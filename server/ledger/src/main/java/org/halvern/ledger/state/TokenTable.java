@@ -171,7 +171,7 @@ final class TokenTable {
     if (weight > left) {
       throw new Refusal(
           ErrorCode.DAILY_LIMIT,
-          "so long a table of attrition counts as %d queries, and this token has %d left for the day; ask without attrition"
+          "this request counts as %d queries, and this token has %d left for the day; ask for fewer rows of attrition, sites, coverage or reports"
               .formatted(weight, left));
     }
     store.putLong(spent, store.getLong(spent) + weight);

@@ -87,6 +87,17 @@ class WorkbenchTypedTextTest extends WorkbenchFixture {
         .contains("\" =1+1\",2,1,,false");
     assertThat(saved("Save its numbers", ".*curve-2\\.csv")).contains("\"<b>harm\",10,2,1,0,0.5");
     assertThat(saved("Save the picture", ".*\\.svg")).contains("&lt;b&gt;harm", "At risk");
+
+    browser.run(
+        "\"TRIAL:drug\"; REPORT AGE > 1 CALLED \"%s\";".formatted("A long name. ".repeat(15)));
+    browser.sees("#reports table", "A long name.");
+    browser.resize(375, 700);
+    String lines =
+        "const range = new Range(); range.selectNodeContents(arguments[0]);"
+            + " return range.getClientRects().length";
+    assertThat(browser.all("#reports td"))
+        .isNotEmpty()
+        .allSatisfy(cell -> assertThat(browser.driver.executeScript(lines, cell)).isEqualTo(1L));
   }
 
   private String saved(String button, String name) throws IOException {

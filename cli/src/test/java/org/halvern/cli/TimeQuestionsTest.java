@@ -17,6 +17,7 @@ import org.halvern.client.QueryRequest;
 import org.halvern.client.ReportResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** TODAY, AS OF, new members, coverage and reports, as their users ask for them. */
 class TimeQuestionsTest {
@@ -102,6 +103,20 @@ class TimeQuestionsTest {
   }
 
   @Test
+  void aRefusalOfTheEarlierSnapshotSaysSo(@TempDir Path folder) throws IOException {
+    String before = ask(QueryRequest.of("\"A\"")).snapshotId();
+    Files.writeString(
+        folder.resolve("concept.csv"),
+        "concept_id,concept_name,domain_id,vocabulary_id,standard_concept,concept_code\n1,Whole,Condition,SNOMED,S,1\n2,Part,Condition,SNOMED,S,2\n");
+    Files.writeString(
+        folder.resolve("concept_ancestor.csv"), "ancestor_concept_id,descendant_concept_id\n1,2\n");
+    CLUSTER.run("vocabulary", folder).succeeded();
+
+    assertThat(CLUSTER.run("query", "--new-since=" + before, "UNDER \"SNOMED:1\"").expect(2).err())
+        .contains("\"newSince\": UNDER needs a vocabulary");
+  }
+
+  @Test
   void coverageNamesSteadyMonthsAndLeavesTheWithdrawnOut() throws IOException {
     StringBuilder rows = new StringBuilder("rare,LAB:2,2024-01-15");
     Map.of(3, 4, 4, 40, 5, 40, 6, 40, 9, 2)
@@ -136,6 +151,23 @@ class TimeQuestionsTest {
     CLUSTER.run("withdraw", "c1", "c2", "c3").succeeded();
     assertThat(inBrief(ask(request).coverage().getLast())).isEqualTo("LAB:* c 37 2024-04 2024-06");
     assertThat(ask(QueryRequest.of("\"LAB:1\"").newSince(before)).left()).isZero();
+  }
+
+  @Test
+  void onePatientsMonthMovesNoMonthThatABlurredTokenIsTold() throws IOException {
+    // January is steady only if March counts towards the median.
+    StringBuilder rows = new StringBuilder("lone,SCAN,2024-03-15");
+    for (int patient = 0; patient < 600; patient++) {
+      rows.append(" s%d,SCAN,2024-0%d-15".formatted(patient, patient < 25 ? 1 : 2));
+    }
+    load("a", "scans", rows.toString());
+    String token = token("curious", "counts,sites");
+
+    for (String asOf : List.of("2024-02-29", "2024-03-31")) {
+      JsonNode row =
+          ask(token, "--coverage", "AS OF \"%s\"; \"SCAN\"".formatted(asOf)).at("/coverage/0");
+      assertThat(row.get("from").asText()).as(asOf).isEqualTo("2024-02");
+    }
   }
 
   @Test

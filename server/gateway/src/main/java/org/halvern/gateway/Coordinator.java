@@ -16,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.halvern.formats.atlas.AtlasDefinition;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.Demand;
@@ -93,10 +94,12 @@ record Coordinator(
     ParsedQuery query = readOn(attempt, written, memory);
     request.sites().check(query, attempt.whole);
     Question question = asker.plan(query, request, snapshot, deadline);
-    if (attempt.earlier != null) {
+    Attempt then = attempt.earlier;
+    if (then != null) {
       Question earlier =
-          asker.planEarlier(readOn(attempt.earlier, written, memory), request, snapshot, deadline);
-      question = question.since(new Question.Earlier(attempt.earlier.whole.id(), earlier));
+          asker.planEarlier(
+              onEarlier(() -> readOn(then, written, memory)), request, snapshot, deadline);
+      question = question.since(new Question.Earlier(then.whole.id(), earlier));
     }
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
@@ -186,20 +189,24 @@ record Coordinator(
     return new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
   }
 
-  private Attempt begin(QueryBody request, SavedTexts saved, Asker asker, long startNanos) {
-    Attempt earlier;
+  /** Such a refusal speaks of "this snapshot", and must say which. */
+  private static <T> T onEarlier(Supplier<T> work) {
     try {
-      earlier =
-          request
-              .time()
-              .newSince()
-              .map(id -> begin(request.at(id), saved, asker, startNanos, null))
-              .orElse(null);
+      return work.get();
     } catch (Refusal refusal) {
       throw refusal.code().retry() == ErrorCode.Retry.NEVER
-          ? new Refusal(refusal.code(), "\"newSince\": " + refusal.getMessage())
+          ? new Refusal(refusal.code(), "\"newSince\": " + refusal.getMessage(), refusal.place())
           : refusal;
     }
+  }
+
+  private Attempt begin(QueryBody request, SavedTexts saved, Asker asker, long startNanos) {
+    Attempt earlier =
+        request
+            .time()
+            .newSince()
+            .map(id -> onEarlier(() -> begin(request.at(id), saved, asker, startNanos, null)))
+            .orElse(null);
     Attempt attempt = begin(request, saved, asker, startNanos, earlier);
     // Under two lists, a patient who has just withdrawn would count as one who left the cohort.
     return earlier == null

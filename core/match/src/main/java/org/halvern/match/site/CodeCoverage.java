@@ -118,13 +118,16 @@ final class CodeCoverage {
       // Moving AS OF through a month would find the day of the patient who completes its crowd.
       eventsByMonth.remove(Months.of(asOf + Times.SECONDS_PER_DAY));
     }
-    int[] months = eventsByMonth.keys().toArray();
+    // In the median, one patient's month could make another month steady, and so show itself.
+    int[] months =
+        IntStream.of(eventsByMonth.keys().toArray())
+            .filter(month -> crowds == null || crowds.has(month))
+            .toArray();
     int[] named =
         IntStream.of(
                 months.length == 0
                     ? months
                     : Months.steady(months, eventsByMonth::get, months.length))
-            .filter(month -> crowds == null || crowds.has(month))
             .sorted()
             .toArray();
     return named.length == 0

@@ -96,6 +96,9 @@ class ManyHostsTest {
     for (NodeConfig node : operator.readConfig().nodes()) {
       if (node.host().name().equals("x")) {
         expected.addAll(List.of(node.name() + ".key", node.name() + ".crt"));
+        if (node.role() == Role.LEDGER) {
+          expected.add("cluster.secret");
+        }
       }
     }
     Run.of("bundle", "--dir", operator.root(), "--out", folder.resolve("copies")).succeeded();

@@ -218,12 +218,13 @@ class OpenApiTest {
     call(200, "site", "DELETE", "/v1/sources/lab?" + generationOfLab(), null);
     call(200, "site", "GET", "/v1/export", null);
     call(200, "site", "GET", "/v1/backup", null);
-    call(200, "site", "GET", "/v1/withdrawals", null);
+    call(200, "site", "GET", "/v1/erasures", null);
   }
 
   private String useAGateway() throws Exception {
     call(200, "gateway", "GET", "/openapi.yaml", null);
     call(200, "gateway", "GET", "/v1/sites", null);
+    call(200, "gateway", "GET", "/v1/withdrawals", null);
     call(200, "gateway", "POST", "/v1/sites/a/shared-ids", "0\n".getBytes(UTF_8));
     var vocabulary = new VocabularyBuilder();
     vocabulary.add("x", "A drug");

@@ -79,7 +79,8 @@ class RolesTest {
       DELETE /v1/corrections/<id>              write:a
       GET /v1/export                           export:a
       GET /v1/backup                           export:a
-      GET /v1/withdrawals                      write:a export:a
+      GET /v1/erasures                         write:a
+      GET /v1/withdrawals
       GET /v1/audit                            export:a audit:a
       GET /v1/audit/{number}                   export:a audit:a
       """;

@@ -53,6 +53,14 @@ public final class RebuildLedgerCommand extends LedgerCommand {
               + " It brings back the snapshots, pins, vocabularies and audit trail of its time.")
   private @Nullable Path backup;
 
+  @Option(
+      names = "--lost-secret",
+      description =
+          "Only if every copy of secrets/cluster.secret is lost. It takes the sites' lists of"
+              + " withdrawals unchecked. Erased patients stay out. Unless the ledger or its backup still has"
+              + " the key, hidden ones come back until you withdraw them again.")
+  private boolean lostSecret;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = cluster.config();
@@ -63,7 +71,8 @@ public final class RebuildLedgerCommand extends LedgerCommand {
                 .filter(node -> node.role() == Role.LEDGER)
                 .toList();
     EpochRecord epochs = EpochRecord.in(cluster.directory());
-    Map<String, Object> confirmed = Map.of("voidTokens", true, "afterEpoch", epochs.read());
+    Map<String, Object> confirmed =
+        Map.of("voidTokens", true, "afterEpoch", epochs.read(), "lostSecret", lostSecret);
     try (Inspector inspector = cluster.inspector()) {
       if (backup != null) {
         restore(InputFiles.requireReadable(backup), inspector, here);

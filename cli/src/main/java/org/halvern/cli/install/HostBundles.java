@@ -23,6 +23,7 @@ import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.HostConfig;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
 
 /**
  * Writes hosts' bundles from the network operator's folder. Secrets are made once and kept there,
@@ -101,6 +102,11 @@ public final class HostBundles {
     }
     if (Files.exists(Trust.revocationFile(source))) {
       copy(Trust.revocationFile(source), Trust.revocationFile(bundle));
+    }
+    if (config.nodes(Role.LEDGER).stream().anyMatch(node -> node.host().equals(host))) {
+      copy(source.clusterSecretFile(), bundle.clusterSecretFile());
+    } else if (!Files.exists(bundle.adminTokenFile())) {
+      Files.deleteIfExists(bundle.clusterSecretFile());
     }
     copy(statusTokenOf(host), statusTokenFile(bundle));
     ClusterDirectory.writePrivately(TokenFiles.hashesFile(bundle), tokenHashes);

@@ -31,7 +31,7 @@ record KeptRowsPurge(HalvernClient client, Path all, String site) {
       sources.addAll(ownFoldersIn(ofSite));
     }
     Withdrawals list =
-        sources.isEmpty() ? Withdrawals.NONE : new WithdrawalsClient(client).listAt(site);
+        sources.isEmpty() ? Withdrawals.NONE : new WithdrawalsClient(client).erasedAt(site);
     for (Path source : list.id().erased() == 0 ? List.<Path>of() : sources) {
       try (SourceFolder folder = SourceFolder.lock(source, KeptRowsPurge::giveUp)) {
         folder.rewrite(store -> rowsLeft(store, list));

@@ -179,11 +179,14 @@ public final class VerifyCommand extends HalvernCommand {
   private Set<String> bruteForce(
       HalvernClient client, ParsedQuery query, Answer answer, ReportSums reports)
       throws IOException {
+    // An export still has the withdrawn patients who are not erased.
+    Withdrawals withdrawn = new WithdrawalsClient(client).list();
     try (var bruteForce = new BruteForce(new Reference(query.query()), reports)) {
       try (var progress = ProgressDisplay.of(err(), "Reading events", ProgressDisplay.UNKNOWN)) {
         List.copyOf(answer.versions().keySet()).parallelStream()
             .filter(sites::includes)
-            .forEach(site -> export(client, site, answer.snapshotId(), bruteForce, progress));
+            .forEach(
+                site -> export(client, site, answer.snapshotId(), withdrawn, bruteForce, progress));
       }
       try (var progress = ProgressDisplay.of(err(), "Brute force", BruteForce.PILES)) {
         return bruteForce.members(progress);
@@ -195,12 +198,12 @@ public final class VerifyCommand extends HalvernCommand {
       HalvernClient client,
       String site,
       String snapshotId,
+      Withdrawals withdrawn,
       EventSink sink,
       ProgressDisplay progress) {
     try (var export = client.export(site, snapshotId, HalvernClient.ExportFormat.BINARY);
         var events = new EventStreamReader(new BufferedInputStream(export.body(), 1 << 16))) {
-      // An export still has the withdrawn patients who are not erased.
-      Withdrawals withdrawn = new WithdrawalsClient(client).listAt(site);
+
       events.transferTo(
           event -> {
             if (!withdrawn.hides(event.patient())) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.halvern.model.Withdrawals;
 
 /**
- * Takes patients out of the network, at most {@link Withdrawals#MAX_PER_REQUEST} in a call. All but
- * {@link #listAt} need an admin's token.
+ * Takes patients out of the network, at most {@link Withdrawals#MAX_PER_REQUEST} in a call. Changes
+ * need an admin's token.
  */
 public record WithdrawalsClient(HalvernClient client) {
   private static final String PATH = "/v1/admin/withdrawals";
@@ -53,9 +53,18 @@ public record WithdrawalsClient(HalvernClient client) {
     return Erasure.in(client.callLedger("GET", PATH, null));
   }
 
-  /** As hashes. A token that may write to the site, and not export it, gets only the erased. */
-  public Withdrawals listAt(String site) throws IOException {
-    try (InputStream body = client.downloadFromSite(site, "/v1/withdrawals")) {
+  /** As hashes, for a token that may list members and export a site. */
+  public Withdrawals list() throws IOException {
+    return read(client.downloadFromGateway("/v1/withdrawals"));
+  }
+
+  /** As hashes, for a token that may write to the site. */
+  public Withdrawals erasedAt(String site) throws IOException {
+    return read(client.downloadFromSite(site, "/v1/erasures"));
+  }
+
+  private static Withdrawals read(InputStream body) throws IOException {
+    try (body) {
       return Withdrawals.decode(ByteBuffer.wrap(body.readAllBytes()));
     }
   }

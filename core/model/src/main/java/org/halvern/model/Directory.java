@@ -26,11 +26,17 @@ public record Directory(
    * @param erasures changes whenever a name is blanked
    * @param withdrawals those that held when the snapshot was last handed out
    * @param hidesOthers whether other patients were hidden when the snapshot was made
+   * @param mayHideTooMany whether the ledger may have forgotten an undo, so that no bound holds
    */
   public record Place(
-      long pages, long hash, long erasures, Withdrawals.Id withdrawals, boolean hidesOthers) {
+      long pages,
+      long hash,
+      long erasures,
+      Withdrawals.Id withdrawals,
+      boolean hidesOthers,
+      boolean mayHideTooMany) {
     public Place(long pages, long hash, long erasures) {
-      this(pages, hash, erasures, Withdrawals.Id.NONE, false);
+      this(pages, hash, erasures, Withdrawals.Id.NONE, false, false);
     }
   }
 

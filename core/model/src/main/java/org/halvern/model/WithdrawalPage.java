@@ -16,10 +16,10 @@ final class WithdrawalPage {
   static final long HIDDEN = 1;
   static final long ERASED = 1L << 62;
 
-  /** An entry is two longs of key, and then its state. */
+  /** An entry is two longs of key, and then its state and its seal. */
   private static final int STATE = 2;
 
-  private static final int WIDTH = 3;
+  private static final int WIDTH = 4;
 
   final long digest;
   final long whoIsHidden;
@@ -59,7 +59,7 @@ final class WithdrawalPage {
   private static void append(long[] from, int at, LongArrayList to) {
     int last = to.size() - WIDTH;
     if (last >= 0 && Arrays.equals(from, at, at + STATE, to.buffer, last, last + STATE)) {
-      to.set(last + STATE, from[at + STATE]);
+      System.arraycopy(from, at, to.buffer, last, WIDTH);
     } else if (from[at + STATE] > 0) {
       to.add(from, at, WIDTH);
     }

@@ -3,6 +3,7 @@ package org.halvern.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * journal/withdrawing-a-patient.md.
  *
  * <pre>
- * list  = (key state)*
+ * list  = (key state seal:u64)*            see {@link WithdrawalKey}
  * key   = murmur3:i32 sha256:byte[12]      of the pseudonym; all zero for the highest ballot
  * state = 0:bit erased:bit ballot:u61 hidden:bit
  * </pre>
@@ -32,7 +33,7 @@ public final class Withdrawals {
 
   public static final int MAX_PER_REQUEST = 100_000;
   public static final int KEY_BYTES = 16;
-  public static final int ENTRY_BYTES = KEY_BYTES + Long.BYTES;
+  public static final int ENTRY_BYTES = KEY_BYTES + 2 * Long.BYTES;
 
   /** What an admin asks for. */
   public enum Order {
@@ -89,7 +90,7 @@ public final class Withdrawals {
     requireWhole(keys, KEY_BYTES);
     ByteBuffer entries = ByteBuffer.allocate(keys.remaining() / KEY_BYTES * ENTRY_BYTES);
     while (keys.hasRemaining()) {
-      entries.putLong(keys.getLong()).putLong(keys.getLong()).putLong(state);
+      entries.putLong(keys.getLong()).putLong(keys.getLong()).putLong(state).putLong(0);
     }
     return decode(entries.flip());
   }
@@ -100,7 +101,7 @@ public final class Withdrawals {
     List<List<long[]>> entries =
         Stream.<List<long[]>>generate(ArrayList::new).limit(Ranges.COUNT).toList();
     while (bytes.hasRemaining()) {
-      long[] entry = {bytes.getLong(), bytes.getLong(), bytes.getLong()};
+      long[] entry = {bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong()};
       entries.get(Ranges.ofHash((int) (entry[0] >> Integer.SIZE))).add(entry);
     }
     return byRange(range -> WithdrawalPage.of(entries.get(range)));
@@ -115,6 +116,10 @@ public final class Withdrawals {
   /** The entries of one range of patients. Those of several may be joined end to end. */
   public byte[] encode(int range) {
     return pages.get(range).encode();
+  }
+
+  byte[] encode() {
+    return Bytes.concat(pages.stream().map(WithdrawalPage::encode).toArray(byte[][]::new));
   }
 
   /** All entries, in pieces that pass this size by a range at most. */

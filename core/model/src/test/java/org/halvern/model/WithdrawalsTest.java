@@ -62,6 +62,32 @@ final class WithdrawalsTest {
   }
 
   @Test
+  void aSealedListOpensAsItWasAndShowsEveryChangedBit() {
+    var key = new WithdrawalKey(WithdrawalKey.derive("secret"));
+    Withdrawals plain =
+        act(Order.HIDE, 1, List.of("abc"))
+            .merge(act(Order.ERASE, 1, List.of("gone")))
+            .withNextBallot();
+    Withdrawals sealed = key.seal(plain);
+    assertThat(key.open(sealed).encode()).isEqualTo(plain.encode());
+    assertThat(key.hasSealed(sealed)).isTrue();
+
+    for (int bit = 0; bit < sealed.encode().length * Byte.SIZE; bit++) {
+      byte[] forged = sealed.encode();
+      forged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Withdrawals news = Withdrawals.decode(ByteBuffer.wrap(forged)).beyond(sealed);
+      assertThat(key.hasSealed(news)).isEqualTo(news.encode().length == 0);
+    }
+  }
+
+  @Test
+  void storedSealsNeverChange() {
+    var key = new WithdrawalKey(WithdrawalKey.derive("secret"));
+    assertThat(HexFormat.of().formatHex(key.seal(act(Order.HIDE, 1, List.of("abc"))).encode()))
+        .isEqualTo("cc6381b0a9fe5881dfb88a29c09538f5" + "0000000000000003" + "e73a2362107f1343");
+  }
+
+  @Test
   void theDirectoryHidesLaterArrivalsOldSpellingsAndBlankPlaces() {
     var directory = new DirectoryBuilder();
     var site = new RangeLists();

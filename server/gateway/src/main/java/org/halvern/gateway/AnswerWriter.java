@@ -85,7 +85,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
                 tallies.possible(),
                 tallies.most(answer.maxCount(asker.totals())));
     count("certainCount", bounds.certain());
-    if (!answer.snapshot().hasUnknownSites()) {
+    if (!answer.snapshot().hasUnknownSites() && !answer.snapshot().directory().mayHideTooMany()) {
       count("undeterminedCount", bounds.undetermined());
       count("maxCount", bounds.most());
     }

@@ -138,6 +138,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   volatile int erasedAtSites;
 
   volatile int erasedAtLedger;
+  volatile boolean mayHideTooMany;
   volatile boolean findsNoLedger;
   volatile boolean fetchesVocabulary;
   volatile String token;
@@ -333,7 +334,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
         old.sites(),
         old.vocabularyVersion(),
         old.rules(),
-        new Directory.Place(0, 0, 0, list, erasedAtLedger > 0),
+        new Directory.Place(0, 0, 0, list, erasedAtLedger > 0, mayHideTooMany),
         old.date());
   }
 

@@ -277,6 +277,16 @@ class GatewayTest {
   }
 
   @Test
+  void noUpperBoundHoldsWhileTheLedgerMayHideTooMany() throws IOException {
+    Map<String, Object> old = Map.of("query", QUERY, "snapshot", members().body().at("/snapshot/id").asText());
+cluster.goneSites = ImmutableSet.of("a", "b", "c"); assertThat(cluster.query(old).body().has("maxCount")).isTrue();
+    cluster.mayHideTooMany = true; assertThat(cluster.query(old).body().fieldNames())
+        .toIterable()
+        .contains("certainCount")
+        .doesNotContain("maxCount", "undeterminedCount");
+  }
+
+  @Test
   void aSiteRetiredSinceTheSnapshotIsMissing() throws IOException {
     String id = members().body().at("/snapshot/id").asText();
     cluster.goneSites = ImmutableSet.of("a");

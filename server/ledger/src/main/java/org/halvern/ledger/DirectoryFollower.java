@@ -83,8 +83,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   @Override
   public CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout) {
-    CompletableFuture<Withdrawals> list =
-        withdrawalCopies.named(snapshot.directory().withdrawals());
+    CompletableFuture<Withdrawals> list = withdrawalsOf(snapshot);
     if (list.state() == Future.State.SUCCESS) {
       return covering(snapshot, list.resultNow(), timeout);
     }
@@ -93,6 +92,10 @@ final class DirectoryFollower implements Directories, AutoCloseable {
             Deadlines.<Withdrawals>refusingAfter(timeout, DirectoryFollower::stillCopying),
             withdrawals -> withdrawals)
         .thenCompose(withdrawals -> covering(snapshot, withdrawals, end.left()));
+  }
+
+  CompletableFuture<Withdrawals> withdrawalsOf(Snapshot snapshot) {
+    return withdrawalCopies.named(snapshot.directory().withdrawals());
   }
 
   private CompletableFuture<Directory> covering(

@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.ErasureProgress;
@@ -18,6 +19,7 @@ import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
 import org.halvern.replication.Mark;
@@ -64,7 +66,7 @@ public final class LedgerClient implements AutoCloseable {
     lateAudit = new LateAudit(node, ledger, audit);
     node.http().alsoAccept(tokens);
     node.rpcServer()
-        .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.complete(testimony.get()));
+        .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.testify(testimony.get()));
     node.rpcServer().handleBlocking(LedgerMethods.CALL_BACK, (_, _) -> callBack());
     node.rpcServer()
         .handleBlocking(
@@ -105,7 +107,9 @@ public final class LedgerClient implements AutoCloseable {
    *
    * @param keep returns whether the site's log now has all that the ledger had when it was called
    */
-  public void witnessWithdrawals(BooleanSupplier keep, BooleanSupplier hasErased) {
+  public void witnessWithdrawals(
+      LongSupplier digest, BooleanSupplier keep, BooleanSupplier hasErased) {
+    witnessing.keepsWithdrawals(digest);
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.KEEP_WITHDRAWALS,
@@ -145,9 +149,9 @@ public final class LedgerClient implements AutoCloseable {
     return witnessing.seen();
   }
 
-  /** Asks for the site's floor until it has come once, so that this replica can vouch for it. */
+  /** Asks for the site's standing until this replica can vouch for the floor and for the ledger. */
   public void learnFloor() {
-    if (!witnessing.hasHeardFloor()) {
+    if (!witnessing.hasHeardFloor() || witnessing.hasFreshFolder()) {
       var _ = admin().standing(node.self().requireSite());
     }
   }
@@ -175,7 +179,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /** For a replica of the named site, which should keep the result. */
   public SiteLedger site(String name) {
-    return new RemoteSiteLedger(ledger, name, () -> witnessing.replicasOf(name));
+    return new RemoteSiteLedger(
+        ledger, name, () -> witnessing.replicasOf(name), witnessing::hasFreshFolder);
   }
 
   /**
@@ -215,10 +220,21 @@ public final class LedgerClient implements AutoCloseable {
     return snapshots;
   }
 
-  /** Starts copying the directory, on the first call. Sites may not: it names others' patients. */
+  /**
+   * Starts copying the directory and serving its withdrawals, on the first call. Sites may not: it
+   * names others' patients.
+   */
   public synchronized Directories followDirectory() {
     if (follower == null) {
-      follower = new DirectoryFollower(ledger);
+      var started = new DirectoryFollower(ledger);
+      follower = started;
+      HashedListRoutes.serveWithdrawals(
+          node,
+          () ->
+              Deadline.after(Ledger.BULK_TIMEOUT)
+                  .await(
+                      snapshots.peek(Ledger.TIMEOUT).thenCompose(started::withdrawalsOf),
+                      "the ledger does not answer"));
     }
     return follower;
   }

@@ -53,7 +53,8 @@ final class Messages {
             place.getErasures(),
             new Withdrawals.Id(
                 withdrawals.getDigest(), withdrawals.getWhoIsHidden(), withdrawals.getErased()),
-            withdrawals.getWhoIsHidden() != cut.getWhoWasHidden()),
+            withdrawals.getWhoIsHidden() != cut.getWhoWasHidden(),
+            withdrawals.getInDoubt() && withdrawals.getHidden() > withdrawals.getErased()),
         cut.getDay() == 0 ? Optional.empty() : Optional.of(LocalDate.ofEpochDay(cut.getDay())));
   }
 

@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
@@ -22,6 +23,7 @@ final class RemoteSiteLedger implements SiteLedger {
   private final Ledger ledger;
   private final String site;
   private final Supplier<Set<String>> replicas;
+  private final BooleanSupplier hasFreshFolder;
 
   /** The ledger's latest answer, on which the next report is first based. */
   private volatile Standing known = Standing.getDefaultInstance();
@@ -32,7 +34,9 @@ final class RemoteSiteLedger implements SiteLedger {
   /**
    * @param replicas gives the nodes that may hold what the site reports
    */
-  RemoteSiteLedger(Ledger ledger, String site, Supplier<Set<String>> replicas) {
+  RemoteSiteLedger(
+      Ledger ledger, String site, Supplier<Set<String>> replicas, BooleanSupplier hasFreshFolder) {
+    this.hasFreshFolder = hasFreshFolder;
     this.replicas = replicas;
     this.ledger = ledger;
     this.site = site;
@@ -99,7 +103,11 @@ final class RemoteSiteLedger implements SiteLedger {
       }
       Standing before = standing;
       Report.Builder page =
-          report.pageAfter(before).addAllOtherBases(otherBases).addAllReplicas(replicas.get());
+          report
+              .pageAfter(before)
+              .addAllOtherBases(otherBases)
+              .addAllReplicas(replicas.get())
+              .setFromFreshFolder(hasFreshFolder.getAsBoolean());
       standing = requireHeld(learn(command().setReport(page)), report, lineage);
       long ahead = standing.getFloor().getPosition() - report.position();
       if (ahead >= 0 && !standing.getBehind()) {

@@ -19,13 +19,14 @@ public final class WithdrawalCalls {
   }
 
   /**
-   * For a site. Offers the ledger what it lacks, and returns the list that the ledger had at an
-   * entry after this call, which most of the site's replicas have witnessed.
+   * For a site. Offers the ledger what it lacks, and returns the sealed list that the ledger had at
+   * an entry after this call, which most of the site's replicas have witnessed.
    */
   public Withdrawals exchange(String site, Withdrawals own) {
     Command.Builder ask =
         Command.newBuilder().setSite(site).setWitnessWithdrawals(Nothing.getDefaultInstance());
-    Withdrawals theirs = fetch(ledger.call(ask).getStanding().getWithdrawals(), own);
+    Withdrawals theirs =
+        fetch(ledger.call(ask).getStanding().getWithdrawals(), own, /* sealed= */ true);
     for (byte[] piece : own.beyond(theirs).encodeInPieces(PIECE_BYTES)) {
       ledger.call(
           Command.newBuilder().setSite(site).setHandInWithdrawals(ByteString.copyFrom(piece)),
@@ -35,11 +36,14 @@ public final class WithdrawalCalls {
   }
 
   /** Exactly the list with that digest. Only the ranges in which the known one differs travel. */
-  Withdrawals fetch(long digest, Withdrawals known) {
+  Withdrawals fetch(long digest, Withdrawals known, boolean sealed) {
     Withdrawals list = known;
     while (list.id().digest() != digest) {
       ReadWithdrawals.Builder read =
-          ReadWithdrawals.newBuilder().setDigest(digest).addAllKnownDigests(list.digests());
+          ReadWithdrawals.newBuilder()
+              .setDigest(digest)
+              .setSealed(sealed)
+              .addAllKnownDigests(list.digests());
       WithdrawalRanges reply =
           ledger.call(Command.newBuilder().setReadWithdrawals(read)).getWithdrawalRanges();
       list =

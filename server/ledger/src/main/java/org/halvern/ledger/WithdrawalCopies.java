@@ -37,7 +37,7 @@ final class WithdrawalCopies {
   }
 
   private Withdrawals fetch(long digest) {
-    Withdrawals fetched = calls.fetch(digest, latest);
+    Withdrawals fetched = calls.fetch(digest, latest, /* sealed= */ false);
     latest = fetched;
     return fetched;
   }

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +52,8 @@ final class Witnessing {
   private final NodeContext node;
   private final boolean atSite;
   private final HighestSeen seen;
+  private final FreshFolder folder;
+  private volatile LongSupplier withdrawals = () -> 0;
 
   private volatile Supplier<Seating> seating = () -> Seating.NONE;
 
@@ -67,6 +70,7 @@ final class Witnessing {
     this.node = node;
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
+    folder = new FreshFolder(node.dataDir(), atSite && seen.get().getPosition() == 0);
     if (atSite) {
       node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
       node.rpcServer()
@@ -102,7 +106,20 @@ final class Witnessing {
     if (hasFloor) {
       hasHeardFloor = true;
     }
+    if (folder.isFresh()
+        && standing.getHasAllWithdrawals()
+        && standing.getWithdrawals() == withdrawals.getAsLong()) {
+      folder.noteUpToDate();
+    }
     telling.ifPresent(Telling::awaitMajority);
+  }
+
+  boolean hasFreshFolder() {
+    return folder.isFresh();
+  }
+
+  void keepsWithdrawals(LongSupplier digest) {
+    withdrawals = digest;
   }
 
   boolean hasHeardFloor() {
@@ -123,6 +140,20 @@ final class Witnessing {
     Set<String> replicas = new TreeSet<>(seating.get().nodes());
     node.cluster().replicas(site).forEach(replica -> replicas.add(replica.name()));
     return replicas;
+  }
+
+  /** For a ledger that checks itself. */
+  Testimony testify(Testimony.Builder testimony) {
+    if (testimony.getCounts()
+        && testimony.getEnrolment().getLedgerId() == 0
+        && !testimony.getHasOldEntries()) {
+      // A site that has never reported has nothing to forget, and a new network has no others.
+      folder.noteUpToDate();
+    }
+    return complete(
+        testimony
+            .setFromFreshFolder(folder.isFresh())
+            .setHasWithdrawals(withdrawals.getAsLong() != 0));
   }
 
   /** Adds the marks and the seats, which are read last since the rest vouches for them. */

@@ -1,5 +1,6 @@
 package org.halvern.ledger;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Genesis;
@@ -16,6 +18,7 @@ import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.Tick;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.WithdrawalKey;
 
 /** The real state machine behind the real client, with no log or network between them. */
 final class DirectLedger implements Ledger, AutoCloseable {
@@ -27,6 +30,8 @@ final class DirectLedger implements Ledger, AutoCloseable {
   final Snapshots snapshots = new SnapshotCalls(this, audit);
   final LedgerAdmin admin = new LedgerAdmin(this, audit);
 
+  final Set<String> restored = ConcurrentHashMap.newKeySet();
+  volatile String secret = "the operator's";
   private final Path folder;
   private LedgerState state;
   private int restarts;
@@ -46,6 +51,12 @@ final class DirectLedger implements Ledger, AutoCloseable {
       // A follower's thread can outlive its test, and a closed RocksDB crashes the JVM.
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is closed");
     }
+    if (command.hasTakeBallot() || command.hasHandInWithdrawals()) {
+      command =
+          command.toBuilder()
+              .setWithdrawalKey(ByteString.copyFrom(WithdrawalKey.derive(secret)))
+              .build();
+    }
     log.add(command);
     results.add(state.apply(command));
     return results.getLast();
@@ -56,7 +67,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
   }
 
   SiteLedger callsOf(String site) {
-    return new RemoteSiteLedger(this, site, Set::of);
+    return new RemoteSiteLedger(this, site, Set::of, () -> restored.contains(site));
   }
 
   Snapshot newest() {

@@ -57,7 +57,8 @@ class ReportsTest extends ThreeSites {
                 return result.join();
               },
               "a",
-              Set::of);
+              Set::of,
+              () -> false);
       CompletableFuture<SiteVersion> floor = distant.floor();
       held.take().run();
       floor.join();

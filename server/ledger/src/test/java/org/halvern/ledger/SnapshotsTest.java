@@ -70,7 +70,7 @@ class SnapshotsTest extends ThreeSites {
     try (LedgerState forgetful = new LedgerState(folder.resolve("forgetful"))) {
       shared.forEach(forgetful::apply);
       Ledger forked = (command, _) -> forgetful.apply(command);
-      new SiteLog("b", new RemoteSiteLedger(forked, "b", Set::of)).write();
+      new SiteLog("b", new RemoteSiteLedger(forked, "b", Set::of, () -> false)).write();
       Snapshots snapshots = snapshotsOf(forked);
       Snapshot twin = snapshots.newest(Ledger.TIMEOUT).join();
       assertThat(twin.sequence()).isEqualTo(forgotten.sequence());

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.WithdrawalsNow;
 import org.halvern.model.Snapshot;
@@ -67,6 +69,16 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   @Test
+  void aLedgerThatMayHaveForgottenAnUndoGivesNoUpperBound() {
+    Snapshot old = ledger.newest();
+    act(Order.HIDE, a, b);
+    assertThat(found(old).snapshot().directory().mayHideTooMany()).isFalse();
+    restartConfirming("c");
+
+    assertThat(found(old).snapshot().directory().mayHideTooMany()).isTrue();
+  }
+
+  @Test
   void aFailedUndoThatOneSiteKeptLosesToALaterWithdrawal() {
     act(Order.HIDE, a, b, c);
     loseAnActAndThen(Order.UNDO, Order.HIDE);
@@ -118,6 +130,95 @@ final class WithdrawnPatientsTest extends ThreeSites {
         Withdrawals.of(ByteBuffer.wrap(Withdrawals.keysOf(List.of("p"))), Order.ERASE, 1);
     exchange(a);
     assertThat(list().hides("p")).isFalse();
+  }
+
+  @Test
+  void norAfterARebuild() {
+    act(Order.HIDE, a, b, c);
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    Withdrawals kept = a.withdrawals;
+    for (Order order : Order.values()) {
+      a.withdrawals =
+          kept.merge(Withdrawals.of(ByteBuffer.wrap(Withdrawals.keysOf(List.of("q"))), order, 9));
+      assertRefused(CONFLICT, () -> exchange(a));
+    }
+    assertRefused(UNAVAILABLE, a::report);
+
+    exchange(b, c);
+    Stream.of(b, c).forEach(SiteLog::report);
+    assertThat(gone(ledger.newest())).containsExactly("a");
+    assertThat(Stream.of("p", "q").filter(list()::hides)).containsExactly("p");
+  }
+
+  @Test
+  void aSiteCanTellWhoIsErasedButNotWhoIsHidden() {
+    act(Order.HIDE, a, b);
+    assertThat(a.withdrawals.hides("p")).isFalse();
+    act(Order.ERASE, a, b);
+    assertThat(a.withdrawals.erases("p")).isTrue();
+    assertThat(list().size()).isEqualTo(1);
+  }
+
+  @Test
+  void aLedgerWithAnotherSecretRefusesUntilTheRightOneIsBack() {
+    act(Order.HIDE, a, b);
+    String right = ledger.secret;
+    ledger.secret = "another";
+    assertRefused(CONFLICT, () -> ledger.admin.takeBallot("admin"));
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    c.report();
+    assertRefused(CONFLICT, () -> exchange(a));
+    assertThat(gone(ledger.newest())).containsExactly("a", "b", "c");
+
+    ledger.secret = right;
+    exchange(a);
+    assertThat(list().hides("p")).isTrue();
+  }
+
+  @Test
+  void erasuresOutlastALostSecret() {
+    act(Order.ERASE, a, b);
+    ledger.secret = "another";
+    ledger.refound("a", "b", "c");
+    ledger.call(Command.newBuilder().setRebuild(Rebuild.newBuilder().setLostSecret(true)));
+    exchange(a, b, c);
+    Stream.of(a, b, c).forEach(SiteLog::report);
+    act(Order.HIDE, a, b);
+
+    assertThat(gone(ledger.newest())).isEmpty();
+    assertThat(list().erases("p")).isTrue();
+  }
+
+  @Test
+  void aRestoredSiteVouchesForNothing() {
+    act(Order.HIDE, a, b);
+    b.withdrawals = Withdrawals.NONE;
+    ledger.restored.add("b");
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(b, c).forEach(SiteLog::report);
+
+    assertThat(gone(ledger.newest())).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aSiteThatRetiredInDoubtStillCountsAtTheRebuild() {
+    Path copy = ledger.copy();
+    act(Order.HIDE, a, b);
+    ledger.rollBackTo(copy);
+    restartConfirming("c");
+    ledger.admin.retireSite("admin", "a");
+    ledger.rebuild(0, "a", "b", "c");
+    c.report();
+    assertThat(gone(ledger.newest())).containsExactly("b", "c");
+
+    exchange(b, c);
+    b.report();
+    ledger.rebuild(0, "b", "c");
+    c.report();
+    assertThat(gone(ledger.newest())).as("but not at the next").containsExactly("b");
   }
 
   @Test

@@ -139,6 +139,11 @@ public final class Node implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public ClusterDirectory directory() {
+    return directory;
+  }
+
+  @Override
   public LiveConfig config() {
     return config;
   }

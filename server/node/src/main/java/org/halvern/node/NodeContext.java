@@ -7,6 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.halvern.node.auth.LiveTls;
 import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.LiveConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.http.HttpServer;
@@ -25,6 +26,9 @@ public interface NodeContext {
   }
 
   LiveConfig config();
+
+  /** Where its configuration and secrets are. */
+  ClusterDirectory directory();
 
   /** The folder for all of this node's state, which this process owns. */
   DataFolder dataFolder();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.halvern.ledger.AuditRoutes;
+import org.halvern.ledger.HashedListRoutes;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.SiteReport;
@@ -24,7 +25,6 @@ import org.halvern.replication.Replicas;
 import org.halvern.replication.Witness;
 import org.halvern.site.http.BackupRoute;
 import org.halvern.site.http.ExportRoute;
-import org.halvern.site.http.WithdrawalsRoute;
 import org.halvern.site.http.WriteRoutes;
 import org.halvern.site.query.SiteQueries;
 import org.halvern.site.query.UnclearReads;
@@ -127,8 +127,11 @@ public final class SiteNode implements AutoCloseable {
         .serve();
     new ExportRoute(node, ledgerClient, replica, state, views).serve();
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();
-    new WithdrawalsRoute(node, keeper).serve();
-    ledgerClient.witnessWithdrawals(keeper::keepIfLeading, patientEraser::isDone);
+    HashedListRoutes.serveErasures(node, keeper::atLedger);
+    ledgerClient.witnessWithdrawals(
+        () -> progress().map(applied -> applied.facts().withdrawalsDigest()).orElse(0L),
+        keeper::keepIfLeading,
+        patientEraser::isDone);
     AuditRoutes.serve(node, ledgerClient.audit());
     ledgerClient.showHoldings(this::holdings, reporter::holds);
     ledgerClient.testify(this::testimony, replica::seating);

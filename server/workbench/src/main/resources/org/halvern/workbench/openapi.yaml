@@ -726,6 +726,7 @@ paths:
               properties:
                 voidTokens: {const: true}
                 afterEpoch: {type: integer, description: "The last rebuild's epoch, in case no running node remembers it."}
+                lostSecret: {type: boolean, description: "Takes the sites' lists of withdrawals unchecked."}
       responses:
         "200":
           description: The new epoch.
@@ -848,11 +849,20 @@ paths:
   /v1/withdrawals:
     get:
       operationId: hashedWithdrawals
-      summary: The withdrawn patients as hashes, for `verify` and `load`. A token that may not export gets only the erased.
-      tags: [site]
-      security: [{token: ["export:SITE"]}, {token: ["write:SITE"]}]
+      summary: The withdrawn patients as hashes, for `verify`.
+      tags: [gateway]
+      security: [{token: [members, "export:SITE"]}]
       responses:
-        "200": {description: 24 bytes for each patient., content: {application/octet-stream: {}}}
+        "200": {description: 32 bytes for each patient., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/erasures:
+    get:
+      operationId: hashedErasures
+      summary: The erased patients as hashes, for `load`.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      responses:
+        "200": {description: 32 bytes for each patient., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/audit/oldest:
     get:

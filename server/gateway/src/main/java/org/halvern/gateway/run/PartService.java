@@ -113,7 +113,8 @@ public record PartService(
             call.getDirectoryErasures(),
             new Withdrawals.Id(
                 call.getWithdrawals(), call.getWhoIsHidden(), call.getErasedPatients()),
-            /* hidesOthers= */ false));
+            /* hidesOthers= */ false,
+            /* mayHideTooMany= */ false));
   }
 
   private byte[] merge(PartCall asked, RpcCall call) throws InvalidProtocolBufferException {

@@ -35,7 +35,8 @@ final class Access {
       case REPORT, FIND_PART, WITHDRAW, WITNESS_WITHDRAWALS, HAND_IN_WITHDRAWALS -> ownSite;
       case FLOOR -> ownSite || !site;
       case READ_AUDIT -> ownSite || caller.role() == Role.LEDGER;
-      case NOTE, READ_TOKENS, READ_WITHDRAWALS, TOKEN_VERSION -> true;
+      case NOTE, READ_TOKENS, TOKEN_VERSION -> true;
+      case READ_WITHDRAWALS -> !site || command.getReadWithdrawals().getSealed();
       case WITHDRAWALS_NOW,
           TAKE_BALLOT,
           CHANGE_WITHDRAWALS,

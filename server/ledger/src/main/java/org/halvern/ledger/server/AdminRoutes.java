@@ -19,6 +19,7 @@ import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Standing;
+import org.halvern.ledger.wire.WithdrawalsNow;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -104,7 +105,8 @@ final class AdminRoutes {
   private void retireSite(Context request, Principal who) throws InterruptedException {
     String site = request.pathParam("site");
     admin.under(RequestKey.of(request)).retireSite(who.name(), site);
-    boolean hasWithdrawals = admin.withdrawals().getDigest() != 0;
+    WithdrawalsNow list = admin.withdrawals();
+    boolean hasWithdrawals = list.getDigest() != 0 || list.getInDoubt();
     if (hasWithdrawals && !witnesses.spreadWithdrawalsOverTheRest()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,

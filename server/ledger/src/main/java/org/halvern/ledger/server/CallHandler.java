@@ -1,6 +1,9 @@
 package org.halvern.ledger.server;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -14,6 +17,9 @@ import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.model.Refusal;
+import org.halvern.model.WithdrawalKey;
+import org.halvern.node.NodeContext;
+import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
@@ -24,7 +30,7 @@ import org.halvern.replication.Replica;
 final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
 
-  private final String self;
+  private final NodeContext node;
   private final Replica replica;
   private final LedgerMachine machine;
   private final Reviewer reviewer;
@@ -37,7 +43,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final CommandQueue relayed;
 
   CallHandler(
-      String self,
+      NodeContext node,
       Replica replica,
       LedgerMachine machine,
       Reviewer reviewer,
@@ -45,7 +51,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       CommandQueue own) {
     this.witnesses = witnesses;
     this.reviewer = reviewer;
-    this.self = self;
+    this.node = node;
     this.replica = replica;
     this.machine = machine;
     this.own = own;
@@ -54,8 +60,8 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
 
   @Override
   public Reply handle(Request request, RpcCall call)
-      throws InterruptedException, ExecutionException {
-    Command command = naming(call.caller(), request.getCommand());
+      throws InterruptedException, ExecutionException, IOException {
+    Command command = withKey(naming(call.caller(), request.getCommand()));
     Access.check(call.caller(), command);
     boolean leads = replica.isLeader();
     if (!leads && !request.getRelay()) {
@@ -83,7 +89,9 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       // A ledger that forgot this unnoticed would give its number to another text.
       var _ = witnesses.tell(SiteWitness.TIMEOUT);
     }
-    return reply.setLeader(leads ? self : replica.status().leaderNode().orElse("")).build();
+    return reply
+        .setLeader(leads ? node.self().name() : replica.status().leaderNode().orElse(""))
+        .build();
   }
 
   /** A replica that was added since its site's last report shows itself only by asking. */
@@ -91,6 +99,20 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     return command.hasFloor()
         ? command.toBuilder().setReplica(caller.role() == Role.SITE ? caller.name() : "").build()
         : command;
+  }
+
+  /** It is read each time, since a new bundle needs no restart. Older bundles lack it. */
+  private Command withKey(Command command) throws IOException {
+    if (!command.hasTakeBallot() && !command.hasHandInWithdrawals()) {
+      return command;
+    }
+    ClusterDirectory directory = node.directory();
+    return command.toBuilder()
+        .setWithdrawalKey(
+            Files.exists(directory.clusterSecretFile())
+                ? ByteString.copyFrom(WithdrawalKey.derive(directory.readClusterSecret()))
+                : ByteString.EMPTY)
+        .build();
   }
 
   /**

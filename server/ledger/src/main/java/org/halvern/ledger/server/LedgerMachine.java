@@ -195,6 +195,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return locked(() -> open().compactNames());
   }
 
+  long sitesChangedInDoubt() {
+    return locked(() -> state == null ? 0 : state.sitesChangedInDoubt());
+  }
+
   boolean doubtsWithdrawals() {
     return locked(() -> state != null && state.doubtsWithdrawals());
   }

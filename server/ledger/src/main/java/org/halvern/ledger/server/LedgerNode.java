@@ -56,7 +56,7 @@ public final class LedgerNode {
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.CALL,
-            new CallHandler(node.self().name(), replica, machine, reviewer, witnesses, commands));
+            new CallHandler(node, replica, machine, reviewer, witnesses, commands));
 
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     new WithdrawalRoutes(node, machine, client.admin(), witnesses).addTo(node.http());

@@ -102,7 +102,11 @@ record RebuildRoutes(
     Result result =
         reviewer.commit(
             key.putOn(Command.newBuilder(), act)
-                .setRebuild(Rebuild.newBuilder().setHighestEpoch(highestEpoch).addAllSites(sites))
+                .setRebuild(
+                    Rebuild.newBuilder()
+                        .setHighestEpoch(highestEpoch)
+                        .addAllSites(sites)
+                        .setLostSecret(body.path("lostSecret").booleanValue()))
                 .addAudit(trail.entryFor(act)));
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());

@@ -155,7 +155,7 @@ final class Reviewer implements AutoCloseable {
                 witness ->
                     suspects.remove(witness)
                         || afterRestart
-                        || (awaitsQuorum && witness.role() == Role.GATEWAY)
+                        || (awaitsQuorum && mayYetVouch(witness, doubts))
                         || unconfirmed.stream().anyMatch(site -> site.equals(witness.site())))
             .toList();
     Map<NodeConfig, Testimony> heard = testimonies.gather(asked);
@@ -167,7 +167,10 @@ final class Reviewer implements AutoCloseable {
     }
     if (!isNews(review, doubts)
         && !afterRestart
-        && !(awaitsQuorum && review.getWitnessed())
+        && !(awaitsQuorum
+            && (review.getWitnessed()
+                || review.getVouchingSitesCount() > doubts.getVouchingSitesCount()))
+        && !(review.getMayLackWithdrawals() && !doubts.getMayLackWithdrawals())
         && review.getConfirmedSitesList().stream().noneMatch(unconfirmed::contains)
         && unconfirmed.stream()
             .allMatch(site -> cluster.sites().contains(site) || machine.isKnown(site))) {
@@ -191,6 +194,14 @@ final class Reviewer implements AutoCloseable {
     commit(command);
   }
 
+  private static boolean mayYetVouch(NodeConfig witness, Doubts doubts) {
+    String site = witness.site();
+    return site == null
+        ? witness.role() == Role.GATEWAY
+        : !doubts.getVouchingSitesList().contains(site)
+            && !doubts.getForgottenSitesList().contains(site);
+  }
+
   private static boolean isNews(Review review, Doubts doubts) {
     return (review.getLostEntries() && !doubts.getLostEntries())
         || !doubts.getForgottenSitesList().containsAll(review.getForgottenSitesList());
@@ -205,6 +216,7 @@ final class Reviewer implements AutoCloseable {
         Review.newBuilder().setEpoch(machine.epoch()).addAllConfiguredSites(cluster.sites());
     Set<String> forgotten = new TreeSet<>();
     Set<String> vouching = new HashSet<>();
+    Set<String> remembering = new HashSet<>();
     heard.forEach(
         (witness, testimony) -> {
           String site = witness.site();
@@ -219,6 +231,9 @@ final class Reviewer implements AutoCloseable {
             forgotten.add(site);
           } else if (testimony.getCounts()) {
             vouching.add(witness.name());
+            if (!testimony.getFromFreshFolder()) {
+              remembering.add(witness.name());
+            }
             if (testimony.getPartsThrough() > review.getPartsThroughOrDefault(site, 0)) {
               review.putPartsThrough(site, testimony.getPartsThrough());
             }
@@ -227,16 +242,20 @@ final class Reviewer implements AutoCloseable {
     HeardReplicas replicas = new HeardReplicas(cluster, heard, machine::replicasOf);
     List<String> confirmed =
         cluster.sites().stream().filter(site -> replicas.confirm(site, vouching)).sorted().toList();
-    Set<String> witnessing = new HashSet<>(confirmed);
+    Set<String> witnessing =
+        new TreeSet<>(afterRestart ? List.of() : doubts.getVouchingSitesList());
     cluster.sites().stream()
-        .filter(
-            site -> !afterRestart && !doubts.containsDoubtedFrom(site) && !machine.isRetired(site))
+        .filter(site -> replicas.confirm(site, remembering))
         .forEach(witnessing::add);
 
     return review
         .setAfterRestart(afterRestart)
         .addAllForgottenSites(forgotten)
         .addAllConfirmedSites(confirmed)
+        .addAllVouchingSites(witnessing)
+        .setMayLackWithdrawals(
+            (review.getLostEntries() || doubts.getLostEntries())
+                && heard.values().stream().anyMatch(Testimony::getHasWithdrawals))
         .setWitnessed(new WitnessQuorum(node, machine).sufficesToTrust(witnessing))
         .build();
   }

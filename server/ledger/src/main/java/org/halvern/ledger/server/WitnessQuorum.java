@@ -140,7 +140,7 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
   boolean sufficesToTrust(Set<String> vouching) {
     Set<String> all = unretired();
     long present = vouching.stream().filter(all::contains).filter(machine::isKnown).count();
-    return present > 0 && 2 * present >= all.size();
+    return present > 0 && 2 * present >= all.size() + machine.sitesChangedInDoubt();
   }
 
   private static boolean areMost(Set<String> told, Set<String> sites) {

@@ -18,7 +18,11 @@ record Standings(
 
   /** The site's standing, with some outcomes and then the decisions that it has yet to log. */
   Standing of(Site site, List<Outcome> first) {
-    return describe(site).addAllOutcomes(first).addAllOutcomes(site.decisions()).build();
+    return describe(site)
+        .setHasAllWithdrawals(!withdrawals.isInDoubt())
+        .addAllOutcomes(first)
+        .addAllOutcomes(site.decisions())
+        .build();
   }
 
   Overview overview(Cut newest) {
@@ -41,7 +45,7 @@ record Standings(
         .setLossPending(site.lossPending)
         .setMaySpellOtherwise(site.maySpellOtherwise())
         .setLedgerId(ledgerId)
-        .setWithdrawals(withdrawals.id().digest())
+        .setWithdrawals(withdrawals.sealedDigest())
         .setEpoch(recovery.epoch())
         .setDoubt(recovery.doubtOf(site.name));
   }

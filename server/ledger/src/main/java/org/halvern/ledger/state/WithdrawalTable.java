@@ -5,37 +5,51 @@ import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.halvern.ledger.wire.ChangeWithdrawals;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.ReadWithdrawals;
+import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Version;
 import org.halvern.ledger.wire.WithdrawalRanges;
 import org.halvern.ledger.wire.WithdrawalsNow;
 import org.halvern.model.Ranges;
 import org.halvern.model.Refusal;
+import org.halvern.model.WithdrawalKey;
 import org.halvern.model.Withdrawals;
 
 /**
- * The ledger's list of withdrawals, and whether it can be trusted. See
- * journal/withdrawing-a-patient.md.
+ * The ledger's list of withdrawals, and whether it can be trusted. Sites get it sealed with the
+ * operator's key, and gateways plain. See journal/withdrawing-a-patient.md.
  */
 final class WithdrawalTable {
   /** How many more sites must hand their lists in, since the last rebuild. */
   private static final byte[] AWAITED = KeySpace.HEAD.key("awaited lists of withdrawals");
 
-  private static final int RECENT_LISTS = 64;
+  private static final byte[] CHANGES = KeySpace.HEAD.key("sites added or retired in doubt");
+  private static final byte[] KEY = KeySpace.HEAD.key("key of withdrawals");
+  private static final byte[] LOST_SECRET = KeySpace.HEAD.key("rebuilt with a lost secret");
+
+  private static final String PUT_SECRET_BACK =
+      "Put the operator's secrets/cluster.secret on every ledger host, as \"halvern bundle\" does."
+          + " If every copy is lost, see \"halvern rebuild-ledger --help\"";
+
+  private static final int RECENT_LISTS = 128;
   private static final int REPLY_BYTES = 512 << 10;
+
+  private record Name(boolean isSealed, long digest) {}
 
   private final Store store;
   private final KnownSites sites;
   private final Recovery recovery;
 
   /** For those who were told of a list just before it changed. No entry's result depends on it. */
-  private final Cache<Long, Withdrawals> recent =
+  private final Cache<Name, Withdrawals> recent =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(RECENT_LISTS).softValues().build();
 
   private Withdrawals list = Withdrawals.NONE;
+  private Withdrawals sealed = Withdrawals.NONE;
 
   WithdrawalTable(Store store, KnownSites sites, Recovery recovery) {
     this.store = store;
@@ -45,13 +59,19 @@ final class WithdrawalTable {
         KeySpace.WITHDRAWALS.start(),
         KeySpace.WITHDRAWALS.end(),
         (_, entries) -> {
-          list = list.merge(Withdrawals.decode(ByteBuffer.wrap(entries)));
+          Withdrawals range = Withdrawals.decode(ByteBuffer.wrap(entries));
+          sealed = sealed.merge(range);
+          list = list.merge(key().open(range));
           return true;
         });
   }
 
   Withdrawals.Id id() {
     return list.id();
+  }
+
+  long sealedDigest() {
+    return sealed.id().digest();
   }
 
   WithdrawalsNow now() {
@@ -66,9 +86,10 @@ final class WithdrawalTable {
         .build();
   }
 
-  private boolean isInDoubt() {
+  boolean isInDoubt() {
     // A lost erasure that one site has carried out was never acknowledged, but its ballot was.
     return recovery.isUnwitnessed()
+        || recovery.mayLackWithdrawals()
         || (recovery.hasLostEntries() && list.ballot() > 0)
         || (sites.all().stream().anyMatch(site -> site.unheard && !site.retired)
             && store.getLong(AWAITED) > 0);
@@ -85,14 +106,23 @@ final class WithdrawalTable {
     return described.build();
   }
 
-  WithdrawalsNow takeBallot() {
-    requireSure(recovery.epoch());
-    moveTo(list.withNextBallot());
+  /** The offered key is the one that a ledger would have after losing its disks. */
+  WithdrawalsNow takeBallot(ByteString offeredKey) {
+    requireSure(recovery.epoch(), 0);
+    byte[] key = keptKeyOr(offeredKey);
+    if (!offeredKey.equals(ByteString.copyFrom(key)) && store.getLong(LOST_SECRET) == 0) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "earlier withdrawals were made with another secret than the ledger's leader has. "
+              + PUT_SECRET_BACK);
+    }
+    store.put(KEY, key);
+    merge(key().seal(list.withNextBallot().beyond(list)), Withdrawals.MAX_PATIENTS);
     return now();
   }
 
   WithdrawalsNow change(ChangeWithdrawals change) {
-    requireSure(change.getEpoch());
+    requireSure(change.getEpoch(), change.getBallot());
     Withdrawals.Order order = Withdrawals.Order.valueOf(change.getOrder());
     Withdrawals act =
         Withdrawals.of(change.getKeys().asReadOnlyByteBuffer(), order, change.getBallot());
@@ -102,43 +132,76 @@ final class WithdrawalTable {
           "an erasure cannot be undone, and %d of these patients had one; nothing was changed"
               .formatted(list.erasedAmong(act)));
     }
-    merge(act, Withdrawals.MAX_PATIENTS);
+    merge(key().seal(act), Withdrawals.MAX_PATIENTS);
     return now();
   }
 
-  private void requireSure(int epoch) {
+  private void requireSure(int epoch, long ballot) {
     recovery.requireNothingLost("no withdrawal changes", "changes withdrawals");
-    if (isInDoubt() || epoch != recovery.epoch()) {
+    if (isInDoubt() || epoch != recovery.epoch() || ballot > list.ballot()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           "the ledger has restarted or was rebuilt meanwhile; make a new request");
     }
   }
 
-  void noteRebuild() {
-    store.putLong(
-        AWAITED, Math.ceilDiv(sites.all().stream().filter(site -> !site.retired).count(), 2));
+  /**
+   * How many sites were added or retired since the list was last sure. The half that vouches for
+   * the list must be that of so many more sites, or one that knows could give way to one that does
+   * not.
+   */
+  long changesInDoubt() {
+    return isInDoubt() ? store.getLong(CHANGES) : 0;
+  }
+
+  void beforeChangeOfSites() {
+    store.putLong(CHANGES, isInDoubt() ? changesInDoubt() + 1 : 0);
+  }
+
+  /** Before anything that may put the list in doubt. */
+  void beforeBreak() {
+    if (!isInDoubt() && store.getLong(CHANGES) > 0) {
+      store.putLong(CHANGES, 0);
+    }
+  }
+
+  void noteRebuild(Rebuild rebuild) {
+    long unretired = sites.all().stream().filter(site -> !site.retired).count();
+    store.putLong(AWAITED, Math.ceilDiv(unretired + store.getLong(CHANGES), 2));
+    store.putLong(LOST_SECRET, rebuild.getLostSecret() ? 1 : 0);
   }
 
   /** A site with no patients may be new, or may have lost its disks. */
-  void noteHeard(Site site) {
-    if (site.patientCount > 0 && store.getLong(AWAITED) > 0) {
+  void noteHeard(Site site, Report report) {
+    if (site.patientCount > 0 && !report.getFromFreshFolder() && store.getLong(AWAITED) > 0) {
       store.putLong(AWAITED, store.getLong(AWAITED) - 1);
     }
   }
 
-  /** Only an admin's act lets a site add to the list, or it could erase other sites' patients. */
-  void takeFrom(Site site, ByteString entries) {
+  /** A site that is refused stays out of snapshots, since its list is not the ledger's. */
+  void takeFrom(Site site, ByteString entries, ByteString offeredKey) {
     if ((site.unheard || site.lossPending) && !site.retired) {
+      Withdrawals news = Withdrawals.decode(entries.asReadOnlyByteBuffer()).beyond(sealed);
+      if (news.id().digest() == 0) {
+        return;
+      }
+      byte[] key = keptKeyOr(offeredKey);
+      if (store.getLong(LOST_SECRET) == 0 && !new WithdrawalKey(key).hasSealed(news)) {
+        throw new Refusal(
+            Refusal.Kind.CONFLICT,
+            "site %s keeps withdrawals that were not made with the ledger's secret. %s"
+                .formatted(site.name, PUT_SECRET_BACK));
+      }
+      store.put(KEY, key);
       // Acts that were never acknowledged may come on top of a full list.
-      merge(Withdrawals.decode(entries.asReadOnlyByteBuffer()), 2 * Withdrawals.MAX_PATIENTS);
+      merge(news, 2 * Withdrawals.MAX_PATIENTS);
     }
   }
 
   /** A site that comes into snapshots, or back, must first have the very same list. */
   void requireSameAt(Site site, Report report) {
     if ((site.unheard || site.lossPending || site.joining)
-        && report.getWithdrawals() != id().digest()) {
+        && report.getWithdrawals() != sealedDigest()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           "site " + site.name + " is still comparing its withdrawals with the ledger's");
@@ -146,8 +209,11 @@ final class WithdrawalTable {
   }
 
   WithdrawalRanges read(ReadWithdrawals read) {
+    Withdrawals newest = read.getSealed() ? sealed : list;
     Withdrawals wanted =
-        read.getDigest() == id().digest() ? list : recent.getIfPresent(read.getDigest());
+        read.getDigest() == newest.id().digest()
+            ? newest
+            : recent.getIfPresent(new Name(read.getSealed(), read.getDigest()));
     if (wanted == null || read.getKnownDigestsCount() != Ranges.COUNT) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "withdrawals have just changed; ask again");
     }
@@ -163,26 +229,42 @@ final class WithdrawalTable {
     return reply.build();
   }
 
-  private void merge(Withdrawals more, int mostPatients) {
-    Withdrawals next = list.merge(more);
+  private byte[] keptKeyOr(ByteString offered) {
+    byte[] key = Objects.requireNonNullElse(store.get(KEY), offered.toByteArray());
+    if (key.length == 0) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "the ledger's leader has no secret for withdrawals. " + PUT_SECRET_BACK);
+    }
+    return key;
+  }
+
+  private WithdrawalKey key() {
+    return new WithdrawalKey(keptKeyOr(ByteString.EMPTY));
+  }
+
+  private void merge(Withdrawals moreSealed, int mostPatients) {
+    Withdrawals next = list.merge(key().open(moreSealed));
     if (next.size() > Math.max(list.size(), mostPatients)) {
       throw new Refusal(
           Refusal.Kind.TOO_LARGE,
           "a network keeps the withdrawals of at most %d patients; nothing was changed"
               .formatted(Withdrawals.MAX_PATIENTS));
     }
-    moveTo(next);
+    recent.put(new Name(false, id().digest()), list);
+    list = next;
+    keep(sealed.merge(moreSealed));
   }
 
-  private void moveTo(Withdrawals next) {
-    List<Long> before = list.digests();
+  private void keep(Withdrawals next) {
+    List<Long> before = sealed.digests();
     List<Long> after = next.digests();
     for (int range = 0; range < Ranges.COUNT; range++) {
       if (!before.get(range).equals(after.get(range))) {
         store.put(KeySpace.WITHDRAWALS.key(range), next.encode(range));
       }
     }
-    recent.put(id().digest(), list);
-    list = next;
+    recent.put(new Name(true, sealedDigest()), sealed);
+    sealed = next;
   }
 }

@@ -25,6 +25,7 @@ import java.util.function.UnaryOperator;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.SiteLog;
+import org.halvern.ledger.wire.Enrolment;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Snapshot;
 import org.halvern.node.LoopbackLayout;
@@ -56,6 +57,9 @@ public final class LedgerCluster implements AutoCloseable {
 
   /** By node, the seats that a site's replica claims to know. */
   final Map<String, Seating> seats = new ConcurrentHashMap<>();
+
+  /** What the sites' logs say of the ledger. */
+  volatile Enrolment enrolment = Enrolment.getDefaultInstance();
 
   private final Path root;
   private final ClusterDirectory shared;
@@ -217,7 +221,7 @@ public final class LedgerCluster implements AutoCloseable {
             : node -> {
               LedgerClient client = new LedgerClient(node);
               client.testify(
-                  () -> Testimony.newBuilder().setCounts(true),
+                  () -> Testimony.newBuilder().setCounts(true).setEnrolment(enrolment),
                   () -> seats.getOrDefault(name, Seating.NONE));
               clients.put(name, client);
               return clients.get(name);

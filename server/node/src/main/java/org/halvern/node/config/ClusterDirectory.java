@@ -17,7 +17,7 @@ import org.halvern.model.Refusal;
  * <pre>
  * cluster.yaml              the layout
  * admin.token               a bearer token that may do everything
- * secrets/cluster.secret    what nodes show each other when TLS is off
+ * secrets/cluster.secret    the key of withdrawals, and what nodes show each other when TLS is off
  * secrets/tls/              ca.crt, ca.crl, and NODE.crt and NODE.key for each node, in PEM
  * sources/SITE/SOURCE/      the rows that loads of a data set have kept
  * data/NODE/                the default place for a node's state

@@ -1,0 +1,129 @@
+package org.halvern.ledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
+import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
+import static org.halvern.ledger.server.LedgerCluster.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.halvern.ledger.Snapshots;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Enrolments;
+import org.halvern.ledger.wire.ReadWithdrawals;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Half of the sites vouch for a restarted ledger, but not any half. */
+@Timeout(120)
+class ForgetfulSitesTest {
+  @TempDir Path folder;
+
+  @Test
+  void aRestoredSiteVouchesOnlyOnceASureLedgerHasToldItEverything() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      cluster.enrolment = Enrolments.at(cluster.site("b").report());
+      List.of("a-1", "b-1").forEach(cluster::stop);
+      MoreFiles.deleteDirectoryContents(
+          cluster.dataDir("b-1"), RecursiveDeleteOption.ALLOW_INSECURE);
+      cluster.restart("b-1");
+      restartLedgerHearing(cluster, "b");
+      assertThat(isInDoubt(cluster)).isTrue();
+
+      cluster.client("b-1").learnFloor();
+      cluster.stop("b-1");
+      cluster.restart("b-1");
+      restartLedgerHearing(cluster, "b");
+      assertThat(isInDoubt(cluster)).as("with marks of a ledger in doubt").isTrue();
+
+      cluster.restart("a-1");
+      await(() -> !isInDoubt(cluster));
+      cluster.client("b-1").learnFloor();
+      cluster.stop("a-1");
+      restartLedgerHearing(cluster, "b");
+      assertThat(isInDoubt(cluster)).isFalse();
+    }
+  }
+
+  @Test
+  void retiringASilentSiteDoesNotMakeAnotherOneHalf() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      List.of("a-1", "b-1").forEach(cluster::stop);
+      restartLedgerHearing(cluster, "c");
+      assertThat(cluster.http(cluster.leader(), "POST", "/v1/admin/sites/b/retire", "").body())
+          .contains("is retired, but must stay");
+      restartLedgerHearing(cluster, "c");
+
+      assertThat(isInDoubt(cluster)).isTrue();
+    }
+  }
+
+  @Test
+  void aSiteThatWentBackWithTheLedgerDoesNotOutvoteOneThatKeepsWithdrawals() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      List<String> machine = Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY, "b-1")).toList();
+      machine.forEach(cluster::stop);
+      Map<String, Map<Path, byte[]>> disks = new HashMap<>();
+      for (String node : machine) {
+        disks.put(node, Disks.read(cluster.dataDir(node)));
+        cluster.restart(node);
+      }
+      await(() -> missingSites(cluster).toString().equals("{}"));
+      cluster.site("a").write();
+      cluster.client("a-1").witnessWithdrawals(() -> 1, () -> true, () -> true);
+      cluster.isolate("a-1");
+      machine.forEach(cluster::stop);
+      for (String node : machine) {
+        Disks.rollBack(cluster.dataDir(node), disks.get(node));
+        cluster.restart(node);
+      }
+      await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
+
+      cluster.heal();
+      await(() -> missingSites(cluster).path("a").asText().equals("forgotten"));
+      assertThat(isInDoubt(cluster)).isTrue();
+
+      Command readPlain =
+          Command.newBuilder().setReadWithdrawals(ReadWithdrawals.getDefaultInstance()).build();
+      assertThatThrownBy(() -> Access.check(cluster.node("a-1").self(), readPlain))
+          .hasMessageContaining("may not");
+    }
+  }
+
+  /** Site a stays silent. */
+  private static void restartLedgerHearing(LedgerCluster cluster, String site) throws IOException {
+    LEDGERS.forEach(cluster::stop);
+    for (String node : LEDGERS) {
+      cluster.restart(node);
+    }
+    await(
+        () -> {
+          JsonNode missing = missingSites(cluster);
+          return missing.has("a") && !missing.has(site);
+        });
+  }
+
+  private static JsonNode missingSites(LedgerCluster cluster) {
+    return cluster.status(cluster.leader()).path("missingSites");
+  }
+
+  private static boolean isInDoubt(LedgerCluster cluster) {
+    Snapshots.Found found =
+        cluster
+            .client(GATEWAY)
+            .snapshots()
+            .find(cluster.newest().id(), Duration.ofSeconds(30))
+            .join();
+    return found.goneSites().equals(found.snapshot().sites().keySet());
+  }
+}

@@ -127,6 +127,21 @@ The rule was that a delta's stop which kept rows make needless may become the ri
 | `LargeReadTest`, on free text | Deleted with the limit that it tested. `CodeSearchTest` still has 1.2 million such series. |
 | The workbench's tests | As strict: they press one more button, and the test of a phone's chart is replaced by one of its new form. |
 
+### Withdrawals
+
+A model that wrote none of them judged these. After most ledger nodes restart, or a rebuild, answers now miss every site until half of the sites are heard.
+
+**That loss of availability is needed.** Take a network with no withdrawal whose ledger restarts while two of three sites are down. Take another in which those two logged a withdrawal, and the ledger was then rolled back. The ledger and the third site hold the same bytes in both, so they must refuse in both. A withdrawal changes old snapshots, so those are no exception.
+**It is no wider than needed.** Half is the least that meets every majority. Writes, exports and backups at the heard sites go on. After a restart issued tokens were already refused, so only `admin.token` loses anything; after a rebuild, new tokens do too. An empty site is not counted after a rebuild, since it may have been founded anew.
+**It breaks no promise.** The contract lets the loss of most of a group cost availability, and has every answer leave a withdrawn patient out. It does narrow the manual's limit that only the unheard sites are missing, and the manual says so. The changelog must too.
+
+| Test | Verdict |
+| --- | --- |
+| `RecoveryTest.aRebuildVoidsTokens…` | As strict. The old expectation let one site of three give certain members. The new one still demands that exactly b and c are unknown, and `WithdrawnPatientsTest` that two sites are enough. |
+| The checker's excuse for an answer that misses every site | **Weaker** than need be, and it had no planted violation. For a second longer after each restart of the ledger, it excused all sites though none was down. Mended: most sites must themselves still be excused. Two violations are planted. |
+| The checker's rule that the same members get the same noise | As strict without `--withdrawals`. With it, the rule compared none of seed 7101's 185 blurred answers, and `check long` had turned it on for every seed. That was **weaker**, and changed those seeds' workload. Mended: `long` takes `--withdrawals` as an option. |
+| The checker's `export-exact` | It passes over only the volunteers, whom no earlier run had. It does not demand that an erased one is gone; `WithdrawTest` does. |
+
 ## A site that had no leader just after a write
 
 `theLeadersOfASiteAndOfTheLedgerHandOverTogetherWhenTheirDisksFill` once found no leader of the site. We suspected a second hand-over. The log shows none: both groups had their new leaders, and then the test's JVM, which holds all nodes of three tests, collected garbage for 1.2 s. That is an election timeout, so both leaders stepped down, between the look at the ledger and that at the site. It is no fault of the product. The test is unchanged, and runs alone as `FullLeadersTest`.

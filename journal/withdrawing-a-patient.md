@@ -3,7 +3,7 @@
 **Problem.** Nobody could take one patient out of the network. A withdrawal must hide the patient on every snapshot at once, with no hospital in particular up, and it is saved data.
 The ledger alone cannot keep it, since the ledger may be rolled back or rebuilt from nothing. A revoked token survives that only because a rebuild voids *every* token, and we cannot hide every patient.
 
-The argument was written before the code. [The end](#what-building-it-showed) says what changed since.
+The argument was written before the code. [The end](#what-building-it-showed) says what changed since, and [an independent test](testing-withdrawals.md) later added a key and closed most of what it did not survive.
 
 ## The list
 

@@ -57,7 +57,7 @@ def _long(options: argparse.Namespace) -> bool:
         words += ["--finales", 1, "--no-keep-history", "--lacks", *options.lacks]
         words += ["--slips", options.slips, "--ledger-losses", options.ledger_losses, "--traps", options.traps]
         words += ["--tls"] * (seed % 2 == 0) + ["--acts"] * (seed // 2 % 2)
-        words += ["--withdrawals"] * (not options.lacks)
+        words += ["--withdrawals"] * options.withdrawals
         done = subprocess.run([sys.executable, "-m", "historycheck", *map(str, words)], capture_output=True, text=True)
         outcome = done.stdout[max(done.stdout.find("VIOLATED"), 0) :] if done.returncode else f"seed {seed}: passed\n"
         print(outcome + done.stderr, end="", flush=True)
@@ -164,6 +164,7 @@ def _parser() -> argparse.ArgumentParser:
     many.add_argument("--slips", type=int, default=len(SLIPS), help="for each seed")
     many.add_argument("--ledger-losses", type=int, default=len(LEDGER_LOSSES), help="for each seed")
     many.add_argument("--traps", type=int, default=0, help="for each seed")
+    many.add_argument("--withdrawals", action="store_true", help="for each seed; blurred counts then seldom repeat")
     many.add_argument("--at-once", type=int, default=1, help="clusters side by side; allow 6 cores and 6 GB for each")
     many.set_defaults(command=_long)
 

@@ -164,6 +164,27 @@ def a_site_with_no_open_correction_is_missing_with_an_unconfirmed_one(story: Sto
     del body["undeterminedCount"]
 
 
+def _miss_all_sites(story: Story) -> None:
+    body = story.ask_without_b(0, 0, [], 0).body
+    body.update(canBeFinished=True, missingSites=["a", "b"])
+    del body["undeterminedCount"]
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def all_sites_are_missing_though_half_are_up(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1)
+    story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"]), 30)
+    story.now += 15
+    _miss_all_sites(story)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def all_sites_are_missing_just_after_a_restart_though_none_was_down(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1)
+    story.now += 6.5 if planted else 5.5
+    _miss_all_sites(story)
+
+
 @plants(Planted, "stays-available", faults_known=True)
 def issued_tokens_are_refused_though_half_of_the_sites_are_up(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)

@@ -196,6 +196,15 @@ class AvailabilityJudge:
         unheard = (self._outages.may_be_unconfirmed(site, answer.start, answer.end) for site in self._sites)
         return 2 * sum(unheard) > len(self._sites)
 
+    def _are_most_still_away(self, answer: Answer) -> bool:
+        """A site that is back is owed its place in the answer, and so counts as heard."""
+        away = (
+            self._outages.may_be_unconfirmed(site, answer.start, answer.end)
+            and not self._outages.has_majority(site, answer.start, answer.end)
+            for site in self._sites
+        )
+        return 2 * sum(away) > len(self._sites)
+
     def _may_be_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.start < answer.end
         return after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ())
@@ -205,7 +214,7 @@ class AvailabilityJudge:
 
         All sites wait while a restarted ledger has heard too few of them to know who has withdrawn.
         """
-        if set(self._sites_of(answer)) <= set(answer.body["missingSites"]) and self._are_most_unheard(answer):
+        if set(self._sites_of(answer)) <= set(answer.body["missingSites"]) and self._are_most_still_away(answer):
             return True
         parts = (
             fate.write

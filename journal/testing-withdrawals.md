@@ -1,0 +1,39 @@
+# Testing withdrawals
+
+A model that wrote none of [withdrawals](withdrawing-a-patient.md) tried to make a withdrawn patient return, and mended what it found. Its verdict on the changed tests is [with the others](replaced-tests.md#withdrawals).
+
+## On paper
+
+We found no fault in the ballots or in the last question. Every hole was in one assumption: that any half of the sites meets those that were told. It fails if a site forgets, or if the sites change meanwhile.
+
+| Hole | Evidence | Mend | Test |
+| --- | --- | --- | --- |
+| The ledger is rolled back, and the two sites that know are silent. The admin retires one, so the third is half of the rest. It also holds through a later rebuild, and for revoked tokens. | On a real cluster, a **complete** answer with `sites` listed the patient. | Each site that is retired or added in doubt raises the number of sites by which the half is worked out. | `ForgetfulSitesTest`, `WithdrawnPatientsTest` |
+| A site that was added meanwhile counted as confirmed, even if it had never run. | By reading. | The ledger keeps the sites that really vouched. | None of its own |
+| A site is restored from an older backup, or a replica is emptied, and the ledger is lost too. In a network of two, that site is half. | The author's list. | A replica that starts with no mark of the ledger is *fresh* until a ledger that is sure has shown it the same list as its own. Fresh replicas vouch for nothing, tokens included. | Both |
+| A site goes back with the ledger to before the first ballot. The other site proves that entries are lost, and the ledger still answers, since it knows of no ballot. | By reading. | A site's testimony says whether it keeps withdrawals. | `ForgetfulSitesTest` |
+| The ledger forgets an undo. Its answer on an old snapshot misses every site, and its upper bound leaves the patient out. | On a real cluster, `maxCount` left out the patient whose withdrawal was undone. | No upper bound while a list in doubt hides anyone who could be shown again. | `GatewayTest`, `WithdrawnPatientsTest` |
+
+We did not have a rebuilt ledger wait for all sites, or for one more than half. In a network of three, one dead site would then stop every answer.
+Nor does a site's restart make it fresh, which would do the same after every power cut. Marking the versions unknown would have dropped the bound too, but also refused exports of old snapshots.
+
+Two cases stay, and the manual says to send the list again after them.
+
+- **A site's whole disks are rolled back with the ledger's,** and the other sites that know are silent. The nodes that are up hold what they would after a power cut.
+- **The ledger is lost, and every site that knew is restored or retired.** No copy is left. Refusing would end the network for good.
+
+## The key
+
+Sites kept plain hashes, so each could test a guess. After a rebuild one could also hand in anything: an erasure of another hospital's patient, an undo, or a ballot so high that the next would overflow into the bit for erasure.
+
+The author saw no secret that outlives the ledger. `secrets/cluster.secret` does: every operator's folder has had one since the first release, and with TLS nothing used it. `bundle` now gives it to the ledger's hosts.
+
+- Each entry has a seal of 64 bits over its key and state. The ledger refuses a list with a new entry that it did not seal, and that site stays missing. Replaying a true entry is harmless, since merging is idempotent.
+- A hidden patient's hash is encrypted, and not hashed again. So the ledger can open the list for gateways, which need no key and do no more work than before. A keyed hash would have had to keep the range's eight bits, and a short list would then confirm most guesses.
+- The ledger keeps the key in its state, so a lost file stops no query. It refuses new withdrawals under another secret, so that the mistake shows before a rebuild does. A wrong secret at a rebuild makes it refuse; it does not forget.
+- `verify` got the list from a site, and now gets it from a gateway.
+
+**An erased patient's hash stays plain, and no key can help that.** A site must drop that patient's later writes, on every replica alike, and the loading command must purge its rows. Even if they asked the ledger, a site could write one event under a guessed pseudonym and see whether it is told to erase it.
+For hidden patients a slower probe of that kind remains: write such an event, and wait for a query with `coverage`. A site that shares a host with a ledger node can read the secret.
+
+RUNS

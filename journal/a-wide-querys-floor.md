@@ -23,7 +23,7 @@ At full size the compilers are a few percent. The same benchmark had shown index
 | Reading: nearly two keys, since those who are at one site are read too | 2.5, an estimate |
 | Merging the channels; at the gateway, the sites | 1.9; 1.8, at 1.2 a pass |
 | Writing its code | 4.9 |
-| Decoding it | 4.6, and 8.3 or more before |
+| Decoding it | 4.6 |
 | Splitting by channel | 1.5 |
 | Two searches | 2, an estimate |
 | Together | 19, or 23 core-seconds |
@@ -37,7 +37,7 @@ A count cannot fall to 0.6 or its bytes to a half by any code or kernel. The byt
 | Change | Gain |
 | --- | --- |
 | A search moves its cursors in place, and draws earlier steps along in one loop. The sure search stops at the goal where the possible one did. | The merge of `long-systems-60`, with the next row: 101 core-seconds to 67. Its sites: 111 to 89. |
-| One more look into a table decodes up to three steps inside a cell | 8.3 ns a step, and a further pass, became 4.6. The merge of `count-years`: 34 to 31; of `steps-12`: 41 to 33. |
+| One more look into a table decodes up to three steps inside a cell | 5.9 to 8.3 ns a step, and a further pass, became 4.5 to 5.5. The merge of `count-years`: 34 to 31; of `steps-12`: 41 to 33. |
 | A test against a few rows skips the rows that are far from them, and "up to my own first match" is one pass, not seven | The sites' part of `dense-chain`: 40 to 26, in one run each |
 | Shared cells no longer grow by their channels | The merge of `steps-60`, with the rows above: 144 to 91, in one run each |
 | Verdicts are published in time by patients plus goals, not their product. First turns are given with no branch. | Within the noise |

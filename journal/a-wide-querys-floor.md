@@ -12,7 +12,7 @@ The page's request had fallen to a sixth in one process, and only to 0.42 on 12 
 | The next 200 | 34% | 40% |
 
 The benchmark had warmed up for 15 s, so it mostly timed 17 compilers, which work alike for both builds. What they compile runs once a call: `Opening.run` was 8% of their time, and all of `match.eval` 1.4%.
-At full size the compilers are a few percent. The same benchmark had shown index dates going from 40 to 59 ms at the median, on about 12 queries. In one process an everyday one took 37 ms of CPU before and 35 after.
+At full size the compilers are a few percent. The same benchmark had shown index dates going from 40 to 59 ms at the median, on about 12 queries. In one process an everyday one took 37 ms of CPU before and 35 after, and on 60 queries a quiet machine shows no loss.
 
 ## The floor
 
@@ -30,7 +30,7 @@ At full size the compilers are a few percent. The same benchmark had shown index
 
 It takes about 56, half of them at the gateways. The rest is 41 million times 200 ns for each fragment at each end, the exact round, and passes of a nanosecond each. No method has over a sixth of either profile.
 Its 830 MB are 0.45 s of six gateways' links, and 28 core-seconds are 0.6 s of their 48 cores. **So even on the floor this design takes about a second for such a shape, alone**, with its four round trips.
-A count cannot fall to 0.6 or its bytes to a half by any code or kernel. The bytes are the dates of ordinary patients' visits, which prove that two sites' events do not combine.
+A count at 0.6 of its CPU would need every pass within half again of its floor, and we found no way to that. No code can halve its bytes. They are the dates of ordinary patients' visits, which prove that two sites' events do not combine.
 
 ## What each change gains
 
@@ -42,6 +42,9 @@ A count cannot fall to 0.6 or its bytes to a half by any code or kernel. The byt
 | Shared cells no longer grow by their channels | The merge of `steps-60`, with the rows above: 144 to 91, in one run each |
 | Verdicts are published in time by patients plus goals, not their product. First turns are given with no branch. | Within the noise |
 | A dense unit's selectors are prepared on several cores before its trial | Not measured. At full size 40% of a trial's samples built bitsets, on one thread. |
+
+**On the kept-back shapes, counts gained almost nothing.** On a quiet machine they took 0.95 of 0.3.0's CPU, which is within the runs' spread, and wide ones 0.76 of its bytes. The merge of heavy counts is still 13% dearer than 0.3.0's, and that of adversarial ones 19% cheaper. [Benchmarks](../docs/benchmarks.md#on-one-machine) has the runs.
+The figures in the table are of the page's request, which sets the p99, and most of the changes serve attrition.
 
 ## What failed
 

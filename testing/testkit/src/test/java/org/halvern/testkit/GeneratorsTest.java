@@ -9,12 +9,14 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CharStreams;
 import org.halvern.language.grammar.QueryLexer;
+import org.halvern.model.Snapshot;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
@@ -49,6 +51,12 @@ class GeneratorsTest {
     QUERIES.forEach(text -> open.add(TinyDomain.parse(text).query()));
     for (int seed = 0; seed < 100; seed++) {
       open.add(TinyDomain.parse(new StudyGenerator(seed, 1).query()).query());
+      var mixed = new StudyGenerator(seed, 1);
+      String text = mixed.queryOfAllKinds(List.of("a", "b"));
+      open.add(
+          TinyDomain.parse(text)
+              .onSnapshot(Snapshot.CURRENT_RULES, Optional.of(mixed.today()))
+              .query());
     }
     while (!open.isEmpty()) {
       Object node = open.remove();
@@ -76,7 +84,8 @@ class GeneratorsTest {
             Selector.Under.class,
             Selector.TagIn.class,
             Selector.Having.class,
-            Selector.Unit.Exactly.class);
+            Selector.Unit.Exactly.class,
+            Selector.Unit.OtherThan.class);
     assertThat(kinds.filter(type -> type.isRecord() && !unwritten.contains(type)))
         .allSatisfy(type -> assertThat(seen).contains(type.getName()));
   }

@@ -251,6 +251,9 @@ class WorkbenchTest extends WorkbenchFixture {
     browser.receive("paste", Files.readString(AtlasSample.DEFINITION), "");
     browser.sees(".cm-content", "AS WRITTEN", "SNOMED:4", "LASTING UNTIL");
     browser.sees("#timeline .period", "lasts until", "30 days");
+    browser.sees("#reading", "Patients enter at", "condition occurrence of", "concept sets are");
+    browser.sees("#timeline .step", "condition occurrence of");
+    assertThat(browser.text("#meaning")).doesNotContain("table=", "standard_id");
     assertThat(browser.all("#timeline .band.during")).isNotEmpty();
     browser.click("Run");
     browser.sees(".count", "1");

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 /** OHDSI's phenotype library and three studies on GiBleed give exactly the rows that Circe does. */
 class AtlasLibraryTest {
   private static final Path PUBLIC_DATA = Path.of("../../shared/public-data");
-  private static final Path ATLAS = PUBLIC_DATA.resolve("atlas");
+  static final Path ATLAS = PUBLIC_DATA.resolve("atlas");
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int AT_ONCE = Math.min(8, Runtime.getRuntime().availableProcessors());
 
@@ -139,7 +139,7 @@ class AtlasLibraryTest {
     return Splitter.on(',').splitToList(row).get(column);
   }
 
-  private static List<String> lines(Path file) throws IOException {
+  static List<String> lines(Path file) throws IOException {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
       return new String(in.readAllBytes(), UTF_8).lines().toList();
     }

@@ -142,8 +142,9 @@ final class Ambiguity {
       boolean afterThen =
           links.subList(0, links.indexOf(bare)).stream().anyMatch(link -> link.THEN() != null);
       message +=
-          "\nInside a sequence or under a guard, AND needs a window, as in %s %s."
+          "\nThe %s cannot run as it stands. Inside a sequence or under a guard, AND needs a window, as in %s %s."
               .formatted(
+                  firstKind == LinkKind.AND ? "first" : "second",
                   source.excerpt(bare),
                   afterThen
                       ? "BEFORE IT (since the step before) or EVER BEFORE IT"

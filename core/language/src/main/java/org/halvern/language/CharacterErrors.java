@@ -29,6 +29,8 @@ final class CharacterErrors {
     }
     boolean leftOpen = last.getLine() == token.getLine() && last.getType() == QueryLexer.UNCLOSED;
     Token suspect = token;
+    Token runsOn = null;
+    Token next = token;
     for (Token before : leftOpen ? earlier.reversed() : List.<Token>of()) {
       if (before.getLine() != token.getLine()) {
         break;
@@ -36,9 +38,19 @@ final class CharacterErrors {
       if (before.getType() == QueryLexer.QUOTED && curlyQuoteIn(before) >= 0) {
         suspect = before;
       }
+      if (before.getType() == QueryLexer.QUOTED
+          && before.getText().matches(".*[\\s(]\"")
+          && next.getStartIndex() == before.getStopIndex() + 1) {
+        runsOn = before;
+      }
+      next = before;
     }
     int offset = curlyQuoteIn(suspect);
-    if (offset < 0) {
+    if (offset < 0 && runsOn != null) {
+      return QueryTokens.error(
+          runsOn,
+          "This code lacks its closing quote, so it runs on to the next one. End it with \".");
+    } else if (offset < 0) {
       return QueryTokens.error(
           token,
           token.getType() == QueryLexer.UNCLOSED

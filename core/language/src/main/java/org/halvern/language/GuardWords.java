@@ -30,10 +30,14 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
   }
 
   static GuardWords of(Guard guard, TimeWords times) {
+    GuardWords ofStudy = times.isOfStudy() ? StudyGuardWords.of(guard, times) : null;
+    if (ofStudy != null) {
+      return ofStudy;
+    }
     return switch (guard) {
       case Guard.Around(Selector term, Count count, Range offsets) -> {
         var windows = List.of(new Guard.Window(Anchor.START, Anchor.START, offsets, false));
-        yield counted(
+        yield of(
             new Guard.Counted(
                 new Pattern.Each(term),
                 count,
@@ -142,16 +146,18 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
     boolean byYear = age.turns() == Guard.Age.Turns.AT_NEW_YEAR;
     return new GuardWords(
         (reading, depth, lead) -> {
+          String limit = SelectorWords.compared(age.comparison(), age.years());
+          if (byYear && age.births().equals(Guard.Age.BIRTH_IN_OMOP)) {
+            reading.note(Note.AGE_IN_OMOP);
+            reading.add(depth, lead + "the age at it is " + limit);
+            return;
+          }
           reading.noteAge();
           String what =
               byYear
-                  ? "its year minus the year of birth%s is "
-                      .formatted(
-                          age.births().equals(Guard.Age.BIRTH_IN_OMOP)
-                              ? " in OMOP's person table"
-                              : "")
+                  ? "its year minus the year of birth is "
                   : "the age at it, in completed years (the birthday itself counts), is ";
-          reading.add(depth, lead + what + SelectorWords.compared(age.comparison(), age.years()));
+          reading.add(depth, lead + what + limit);
         },
         _ ->
             new Condition(
@@ -262,7 +268,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
     return window.edge() == Anchor.END ? "ending " : "";
   }
 
-  private static Side side(Range offsets) {
+  static Side side(Range offsets) {
     if (offsets.min() < 0) {
       return offsets.max() > 0 ? Side.AROUND : Side.BEFORE;
     }
@@ -306,7 +312,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
     }
   }
 
-  private static String amount(Count count) {
+  static String amount(Count count) {
     return (count.atLeast() ? "at least " : "at most ") + Limits.grouped(count.limit());
   }
 }

@@ -18,7 +18,7 @@ import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 
 /** Makes an {@link Outline} from the tree that will be run. */
-record Outliner(Origins origins, TimeWords times) {
+record Outliner(Origins origins, TimeWords times, SelectorWords words) {
   private static final int BRANCHES_SHOWN = 2;
 
   Outline of(Cohort cohort) {
@@ -32,11 +32,23 @@ record Outliner(Origins origins, TimeWords times) {
 
   private Outline of(Pattern pattern) {
     return switch (pattern) {
+      case Pattern.Each(Selector.AnyOf any) when words.isOfSeveralKinds(any) ->
+          new Outline.AnyOf(any.branches().stream().map(one -> of(new Pattern.Each(one))).toList());
+      case Pattern.Alternatives any
+          when times.isOfStudy() && StudyReading.periodsIn(any) instanceof Selector rows ->
+          new Outline.Step(Pick.ANY, label(rows));
+      case Pattern.Picked(boolean _, Pattern of, Pattern kept)
+          when times.isOfStudy() && StudyReading.isLimited(of) && kept.equals(of) ->
+          of(of);
       case Pattern.Each(Selector selector) -> new Outline.Step(Pick.ANY, label(selector));
       case Pattern.Edge(boolean first, Selector all, Selector kept) ->
           new Outline.Step(
               first ? Pick.FIRST : Pick.LAST,
-              label(all) + (kept.equals(all) ? "" : ", if" + filters(kept, all)));
+              label(all)
+                  + (kept.equals(all)
+                      ? ""
+                      : (words.rows(all, false) == null ? ", if" : ", if one")
+                          + filters(kept, all)));
       case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
           new Outline.Guarded(of(operand), guards.stream().map(this::condition).toList());
       case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
@@ -85,6 +97,15 @@ record Outliner(Origins origins, TimeWords times) {
     };
   }
 
+  OmopWords omop() {
+    return words.omop();
+  }
+
+  String label(Pattern step, boolean plural) {
+    String rows = step instanceof Pattern.Each(Selector each) ? words.rows(each, plural) : null;
+    return rows == null ? label(step) : rows;
+  }
+
   String label(Pattern step) {
     String events = list(Patterns.heads(step).toList());
     return switch (step) {
@@ -97,6 +118,10 @@ record Outliner(Origins origins, TimeWords times) {
   }
 
   private String label(Selector selector) {
+    String rows = words.rows(selector, false);
+    if (rows != null) {
+      return rows;
+    }
     String name = origins.nameOf(selector);
     return name != null
         ? QueryTokens.shorten(name)
@@ -137,6 +162,8 @@ record Outliner(Origins origins, TimeWords times) {
       return "";
     }
     return switch (filtered) {
+      case Selector.Filtered filter when words.rows(base, false) != null ->
+          filters(filter.of(), base) + " " + omop().filter(filter);
       case Selector.Valued valued ->
           filters(valued.of(), base)
               + compared(valued.comparison(), valued.threshold())

@@ -154,7 +154,11 @@ public final class ParsedQuery {
 
   /** The query's shape, for a picture of it. */
   public Outline outline() {
-    return new Outliner(analysis.origins(), new TimeWords(analysis.byDay())).of(analysis.cohort());
+    return new Outliner(
+            analysis.origins(),
+            new TimeWords(analysis.byDay(), analysis.asWritten()),
+            new SelectorWords(analysis.origins(), analysis.asWritten()))
+        .of(analysis.cohort());
   }
 
   /** The rows of the attrition table. The last is the query itself; all share its selectors. */

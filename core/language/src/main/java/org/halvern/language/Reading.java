@@ -51,6 +51,13 @@ final class Reading {
         "An event's site is the one that stores it, so a copy at another site is elsewhere. Events at one %s are judged singly, and one must pass all guards."),
     CHANGE(
         "Values are compared exactly, as decimals, and only within one site. A bound such as <5, or a missing value, makes no pair. Events at one %s are judged singly."),
+    WINDOWS(
+        "Both ends of a window count. \"It\" is the entry, or the event that a line stands under."),
+    OBSERVATION(
+        "Observation periods that overlap are one, at whatever sites, and hold both their ends."),
+    TIES("All of a patient's entries on the earliest or latest date are kept."),
+    AGE_IN_OMOP(
+        "An age is the event's year minus the earliest year of birth in OMOP's person table. A patient with none fails every test of age."),
     VISIT("A visit belongs to one site, and an event with no visit shares none.");
 
     private final String text;
@@ -60,6 +67,8 @@ final class Reading {
     }
   }
 
+  private static final int NO_STEP = -2;
+
   private final List<String> lines = new ArrayList<>();
   private final Set<Note> notes = EnumSet.noneOf(Note.class);
   private final SelectorWords selectors;
@@ -68,18 +77,31 @@ final class Reading {
   private final TimeScale scale;
   private final boolean asWritten;
 
+  /** That of the last line, if it is a whole step. */
+  private int lastStepsDepth = NO_STEP;
+
   private Reading(Analysis analysis) {
     origins = analysis.origins();
     scale = analysis.scale();
     asWritten = analysis.asWritten();
-    selectors = new SelectorWords(analysis.origins());
-    times = new TimeWords(analysis.byDay());
+    selectors = new SelectorWords(analysis.origins(), asWritten);
+    times = new TimeWords(analysis.byDay(), asWritten);
   }
 
   static String of(Analysis analysis) {
     Reading reading = new Reading(analysis);
-    reading.cohort(analysis.cohort(), 0, "Patients who have ");
+    if (reading.times.isOfStudy()
+        && analysis.cohort() instanceof Cohort.Matching(Pattern.Periods periods)) {
+      reading.study(periods);
+    } else {
+      reading.cohort(analysis.cohort(), 0, "Patients who have ");
+    }
     analysis.reports().forEach(report -> reading.report(report, analysis.cohort()));
+    List<String> sets = reading.omop().explainSets();
+    if (!sets.isEmpty()) {
+      reading.add(0, "The concept sets are:");
+      sets.forEach(set -> reading.add(1, "- " + set));
+    }
     if (reading.selectors.comparedValues()) {
       reading.notes.add(Note.VALUE);
     }
@@ -152,9 +174,17 @@ final class Reading {
         noteByScale(Note.TODAYS_TIME, Note.TODAYS_TIME);
         add(depth, lead + "today (" + AsOf.inWords(today.date()) + ")");
       }
+      case Pattern.Each(Selector.AnyOf any) when selectors.isOfSeveralKinds(any) -> {
+        add(depth, lead + "any of these:");
+        any.branches().forEach(branch -> pattern(new Pattern.Each(branch), depth + 1, "- "));
+      }
       case Pattern.Each(Selector selector) ->
-          add(depth, lead + "an event " + selectors.of(selector));
-      case Pattern.Edge edge -> add(depth, lead + edge(edge));
+          addStep(depth, lead + OmopWords.withArticle(noun(selector, false)));
+      case Pattern.Edge edge -> addStep(depth, lead + edge(edge));
+      case Pattern.Alternatives any when asWritten && StudyReading.periodsIn(any) != null -> {
+        notes.add(Note.OBSERVATION);
+        addStep(depth, lead + "an observation period");
+      }
       case Pattern.Guarded(Pattern operand, List<Guard> guards) -> {
         pattern(operand, depth, lead);
         for (Guard guard : guards) {
@@ -198,7 +228,7 @@ final class Reading {
         }
       }
       case Pattern.Alternatives(List<Pattern> branches) -> {
-        add(depth, lead + "at least one of these:");
+        add(depth, lead + (times.isOfStudy() ? "any" : "at least one") + " of these:");
         branches.forEach(branch -> pattern(branch, depth + 1, "- "));
       }
       case Pattern.Spanned(Pattern inner, long maxSeconds) -> {
@@ -210,8 +240,7 @@ final class Reading {
 
   private String edge(Pattern.Edge edge) {
     notes.add(Note.EDGE);
-    String words =
-        (edge.first() ? "the first event " : "the last event ") + selectors.of(edge.of());
+    String words = (edge.first() ? "the first " : "the last ") + noun(edge.of(), false);
     String filters = selectors.filtersAdded(edge.kept(), edge.of());
     return filters.isEmpty()
         ? words
@@ -222,6 +251,16 @@ final class Reading {
   private void periods(Pattern.Periods periods, int depth, String lead) {
     add(depth, lead + "a period:");
     pattern(periods.entries(), depth + 1, "entered at the start of each match of ");
+    exits(periods, depth);
+  }
+
+  private void study(Pattern.Periods periods) {
+    new StudyReading(this, origins, times).entries(periods.entries());
+    add(0, "Each entry begins a period:");
+    exits(periods, 0);
+  }
+
+  private void exits(Pattern.Periods periods, int depth) {
     add(
         depth + 1,
         "lasting until the earliest of these, and for ever if there is none (an entry whose exit comes before it is dropped):");
@@ -231,8 +270,19 @@ final class Reading {
           edgeWords(offset.from());
           add(depth + 2, "- " + TimeWords.offset(offset));
         }
-        case Exit.SpanEnd(Pattern spans) ->
+        case Exit.SpanEnd(Pattern spans)
+            when times.isOfStudy() && StudyGuardWords.isObservation(spans) -> {
+          notes.add(Note.OBSERVATION);
+          add(depth + 2, "- the end of the entry's observation period");
+        }
+        case Exit.SpanEnd(Pattern spans) -> {
+          String era = times.isOfStudy() ? new StudyReading(this, origins, times).era(spans) : null;
+          if (era == null) {
             spans(spans, depth + 2, "- the end of the span that holds the entry, ");
+          } else {
+            add(depth + 2, "- the end of the era that holds the entry: " + era);
+          }
+        }
         case Exit.Next(Pattern term) ->
             pattern(
                 term,
@@ -282,7 +332,7 @@ final class Reading {
     return edge == Anchor.END ? "its end" : "it";
   }
 
-  private static boolean isOneInstant(Pattern pattern) {
+  static boolean isOneInstant(Pattern pattern) {
     return switch (pattern) {
       case Pattern.Each _,
           Pattern.Edge _,
@@ -302,6 +352,14 @@ final class Reading {
     return selectors.of(selector);
   }
 
+  String noun(Selector selector, boolean plural) {
+    return selectors.noun(selector, plural);
+  }
+
+  OmopWords omop() {
+    return selectors.omop();
+  }
+
   void noteAge() {
     notes.add(Note.AGE);
     notes.add(Note.BIRTH);
@@ -318,7 +376,22 @@ final class Reading {
     notes.add(note);
   }
 
+  private void addStep(int depth, String line) {
+    add(depth, line);
+    lastStepsDepth = depth;
+  }
+
+  /** A guard's words. They go on its step's own line, if nothing stands between the two. */
+  void addClause(int depth, String lead, String words) {
+    if (lead.equals("and ") && lastStepsDepth == depth - 1) {
+      lines.add(lines.removeLast() + ", " + words);
+    } else {
+      add(depth, lead + words);
+    }
+  }
+
   void add(int depth, String line) {
+    lastStepsDepth = NO_STEP;
     lines.add("  ".repeat(depth) + line);
   }
 }

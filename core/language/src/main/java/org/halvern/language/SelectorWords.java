@@ -14,6 +14,7 @@ import org.halvern.model.query.Conversion;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selectors in plain words, as they would follow "an event". A name is spelled out at its first use
@@ -23,12 +24,41 @@ final class SelectorWords {
   private static final int CODES_SHOWN = 8;
 
   private final Origins origins;
+  private final boolean asWritten;
+  private final OmopWords omop;
   private final Set<String> namesExplained = new HashSet<>();
   private boolean comparedValues;
   private boolean namedDescendants;
 
-  SelectorWords(Origins origins) {
+  SelectorWords(Origins origins, boolean asWritten) {
     this.origins = origins;
+    this.asWritten = asWritten;
+    omop = new OmopWords(origins, this::spelledOut, this::filter);
+  }
+
+  OmopWords omop() {
+    return omop;
+  }
+
+  /** What one of its events is called, or several. It has no article. */
+  String noun(Selector selector, boolean plural) {
+    String rows = rows(selector, plural);
+    return rows == null ? (plural ? "events " : "event ") + of(selector) : rows;
+  }
+
+  /** The same, or null unless it is of OMOP's rows. A name's filters are not repeated. */
+  @Nullable String rows(Selector selector, boolean plural) {
+    return asWritten && (origins.nameOf(selector) == null || OmopRows.unfiltered(selector) != null)
+        ? omop.noun(selector, plural)
+        : null;
+  }
+
+  /** Whether it joins several kinds of OMOP's rows, which are better listed one by one. */
+  boolean isOfSeveralKinds(Selector.AnyOf any) {
+    return asWritten
+        && origins.nameOf(any) == null
+        && OmopRows.of(any, origins) == null
+        && any.branches().stream().allMatch(one -> OmopRows.of(one, origins) != null);
   }
 
   boolean namedDescendants() {
@@ -54,13 +84,17 @@ final class SelectorWords {
     List<String> filters = new ArrayList<>();
     for (Selector layer = filtered; layer != base; ) {
       Selector.Filtered filter = (Selector.Filtered) layer;
-      filters.add(filter(filter));
+      filters.add(asWritten ? omop.filter(filter) : filter(filter));
       layer = filter.of();
     }
     return String.join(" and ", filters.reversed());
   }
 
   private String spelledOut(Selector selector) {
+    String rows = asWritten ? omop.noun(selector, false) : null;
+    if (rows != null) {
+      return "that is " + OmopWords.withArticle(rows);
+    }
     namedDescendants |=
         selector instanceof Selector.Under under && under.reach() == Selector.Under.Reach.BELOW;
     return switch (selector) {

@@ -11,9 +11,16 @@ import org.halvern.model.query.Range;
 /** Distances in time in plain words, each with whether its ends and a tie count. */
 final class TimeWords {
   private final String tick;
+  private final boolean isOfStudy;
 
-  TimeWords(boolean byDay) {
+  TimeWords(boolean byDay, boolean asWritten) {
     tick = byDay ? "date" : "instant";
+    isOfStudy = byDay && asWritten;
+  }
+
+  /** Whether times count as in ATLAS, so that its words are true of them. */
+  boolean isOfStudy() {
+    return isOfStudy;
   }
 
   /** The smallest step of time that the query can tell apart. */

@@ -19,8 +19,9 @@ import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads {@code concept}, {@code concept_ancestor} and {@code concept_relationship}. The second
- * lists descendants at every depth, and is taken as it stands, as OHDSI's tools take it.
+ * Reads {@code concept}, {@code concept_ancestor}, {@code concept_relationship} and {@code
+ * concept_synonym}. The second lists descendants at every depth, and is taken as it stands, as
+ * OHDSI's tools take it.
  */
 public final class OmopVocabulary {
   private final VocabularyBuilder builder = new VocabularyBuilder();
@@ -73,6 +74,14 @@ public final class OmopVocabulary {
           List.of("concept_id", "vocabulary_id", "concept_code", "concept_name"),
           row -> {
             reader.addConcept(row);
+            rowsRead.accept(1);
+          });
+    }
+    for (Table synonyms : Table.findAll(folder, List.of("concept_synonym"), notation)) {
+      synonyms.read(
+          List.of("concept_id", "concept_synonym_name"),
+          row -> {
+            reader.addSynonym(row);
             rowsRead.accept(1);
           });
     }
@@ -170,6 +179,13 @@ public final class OmopVocabulary {
     } else if (!builder.code(known).equals(code)) {
       throw row.bad(
           "concept_id", "concept " + id + " is both " + builder.code(known) + " and " + code);
+    }
+  }
+
+  private void addSynonym(Row row) {
+    int number = concept(id(row, "concept_id")).listed;
+    if (number >= 0) {
+      builder.addSynonym(number, searchable(row.literal("concept_synonym_name")));
     }
   }
 

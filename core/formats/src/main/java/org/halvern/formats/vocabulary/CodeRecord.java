@@ -13,10 +13,12 @@ final class CodeRecord {
   static final int WITHDRAWN = 1;
   static final int IN_HIERARCHY = 2;
   static final int HAS_IDS = 4;
+  static final int HAS_OTHER_WORDS = 8;
 
   final String code;
   final String name;
   final int flags;
+  final String otherWords;
   final List<Long> conceptIds = new ArrayList<>(1);
   private final CodedInputStream in;
   private final int codes;
@@ -34,6 +36,7 @@ final class CodeRecord {
     for (int left = (flags & HAS_IDS) == 0 ? 0 : in.readUInt32(); left > 0; left--) {
       conceptIds.add(in.readUInt64());
     }
+    otherWords = (flags & HAS_OTHER_WORDS) == 0 ? "" : in.readString();
     nextRelation = version == 1 ? Relation.DESCENDANT.ordinal() : 0;
   }
 

@@ -2,6 +2,9 @@ package org.halvern.formats.vocabulary;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.protobuf.CodedOutputStream;
 import java.io.BufferedOutputStream;
@@ -14,6 +17,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -24,8 +28,12 @@ import org.halvern.model.Refusal;
 public final class VocabularyBuilder {
   private record Entry(String code, String name, int number, long conceptId, boolean valid) {}
 
+  private static final Splitter INTO_WORDS =
+      Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+
   private final Map<String, String> codesOfLaterUsers = new TreeMap<>();
   private final List<Entry> entries = new ArrayList<>();
+  private final IntObjectHashMap<String> otherWords = new IntObjectHashMap<>();
   private final Map<Relation, Links> links =
       Maps.toMap(EnumSet.allOf(Relation.class), _ -> new Links());
 
@@ -38,6 +46,20 @@ public final class VocabularyBuilder {
   public int add(String code, String name, long conceptId, boolean valid) {
     entries.add(new Entry(code, name, entries.size(), conceptId, valid));
     return entries.size() - 1;
+  }
+
+  /** Keeps only the words by which a search would not find the code yet, and those are few. */
+  public void addSynonym(int number, String synonym) {
+    String name = entries.get(number).name.toLowerCase(Locale.ROOT);
+    var kept = new StringBuilder(otherWords.getOrDefault(number, ""));
+    for (String word : INTO_WORDS.split(synonym.toLowerCase(Locale.ROOT))) {
+      if (!name.contains(word) && kept.indexOf(word) < 0) {
+        kept.append(kept.isEmpty() ? "" : " ").append(word);
+      }
+    }
+    if (!kept.isEmpty()) {
+      otherWords.put(number, kept.toString());
+    }
   }
 
   /** See {@link org.halvern.model.Vocabulary#laterUsers}. */
@@ -140,17 +162,22 @@ public final class VocabularyBuilder {
       while (nextId < withIds.size() && withIds.get(nextId).code.equals(entry.code)) {
         nextId++;
       }
+      String words = otherWords.getOrDefault(entry.number, "");
       out.writeStringNoTag(entry.code);
       out.writeStringNoTag(entry.name);
       out.writeUInt32NoTag(
           (entry.valid ? 0 : CodeRecord.WITHDRAWN)
               | (inHierarchy.get(place) ? CodeRecord.IN_HIERARCHY : 0)
+              | (words.isEmpty() ? 0 : CodeRecord.HAS_OTHER_WORDS)
               | (nextId > firstId ? CodeRecord.HAS_IDS : 0));
       if (nextId > firstId) {
         out.writeUInt32NoTag(nextId - firstId);
         for (Entry concept : withIds.subList(firstId, nextId)) {
           out.writeUInt64NoTag(concept.conceptId);
         }
+      }
+      if (!words.isEmpty()) {
+        out.writeStringNoTag(words);
       }
       for (Links related : links.values()) {
         related.writeFrom(place, out);

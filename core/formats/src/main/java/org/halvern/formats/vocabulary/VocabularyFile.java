@@ -41,7 +41,7 @@ import org.halvern.model.Vocabulary;
  * <pre>
  * file   = "HVOC" version:int32 codes:int32 links:int32 later* record* id* offset:int32* crc32c:int32
  * later  = code:text user:text
- * record = code:text name:text flags:varint [count:varint conceptId:varint*] mappedFrom:list children:list descendants:list
+ * record = code:text name:text flags:varint [count:varint conceptId:varint*] [otherWords:text] mappedFrom:list children:list descendants:list
  * list   = count:varint gap:varint*
  * id     = conceptId:int64 place:int32
  * text   = length:varint UTF-8
@@ -49,14 +49,15 @@ import org.halvern.model.Vocabulary;
  *
  * Integers are big-endian. Records are sorted by code; a code's <em>place</em> is its rank. A
  * list's gaps lead from 0 through its places. Ids are sorted; a flag says whether a record has its
- * own. There is an offset from the header to each record, and one to their end. Version 2 has no
- * {@link #laterUsers}, and version 1 also no ids, flags, mappedFrom or children.
+ * own. There is an offset from the header to each record, and one to their end. Version 3 has no
+ * otherWords, version 2 also no {@link #laterUsers}, and version 1 also no ids, flags, mappedFrom
+ * or children.
  */
 public final class VocabularyFile implements Vocabulary {
   public static final String MEDIA_TYPE = "application/vnd.halvern.vocabulary+gzip";
 
   static final int MAGIC = 0x48564f43;
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** They are held on the heap. */
   static final int MAX_LATER_USERS_BYTES = 8 << 20;
@@ -75,8 +76,16 @@ public final class VocabularyFile implements Vocabulary {
     }
   }
 
-  /** A code, its name ("" if it has none), and how many other codes lie under it. */
-  public record Concept(String code, String name, int descendants) {}
+  /**
+   * A code, its name ("" if it has none), and how many other codes lie under it.
+   *
+   * @param otherWords those of its synonyms that its name lacks, in lower case
+   */
+  public record Concept(String code, String name, int descendants, String otherWords) {
+    public Concept(String code, String name, int descendants) {
+      this(code, name, descendants, "");
+    }
+  }
 
   private final Synonyms synonyms = new Synonyms(this);
   private final RecentPlaces recent = new RecentPlaces();
@@ -427,7 +436,8 @@ public final class VocabularyFile implements Vocabulary {
 
   private Concept concept(CodedInputStream bytes) throws IOException {
     CodeRecord record = read(bytes);
-    return new Concept(record.code, record.name, record.count(Relation.DESCENDANT));
+    return new Concept(
+        record.code, record.name, record.count(Relation.DESCENDANT), record.otherWords);
   }
 
   /** Copies of neighbouring records, numbered from 0. */

@@ -22,6 +22,8 @@ import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OmopVocabularyTest {
   private static final String CONCEPTS =
@@ -122,17 +124,34 @@ class OmopVocabularyTest {
     builder.writeTo(out);
     assertThat(HexFormat.of().formatHex(out.toByteArray(), 0, out.size() - 4))
         .isEqualTo(
-            "48564f43 00000003 00000002 00000001 0161 0141 02 00 00 0101 0162 00 02 00 00 00 00000000 00000009 00000010"
+            "48564f43 00000004 00000002 00000001 0161 0141 02 00 00 0101 0162 00 02 00 00 00 00000000 00000009 00000010"
                 .replace(" ", ""));
   }
 
   @Test
-  void theFirstFormatStillOpens() throws IOException {
-    byte[] body =
-        HexFormat.of()
-            .parseHex(
-                "48564f43 00000001 00000002 00000001 0161 0141 01 01 0162 00 00 00000000 00000006 0000000a"
-                    .replace(" ", ""));
+  void ofSynonymsOnlyNewWordsAreKept() throws IOException {
+    Files.writeString(
+        folder.resolve("CONCEPT_SYNONYM.csv"),
+        """
+        concept_id\tconcept_synonym_name\tlanguage_concept_id
+        1\tGI Bleed\t4180186
+        1\t"GI hémorragie\t4180190
+        777\tUnlisted\t4180186
+        """);
+    VocabularyFile vocabulary = open(build(CONCEPTS, ANCESTORS));
+    assertThat(vocabulary.concepts(0, vocabulary.size(), List.of("gi")))
+        .containsExactly(new Concept("SNOMED:10", "Bleed", 2, "gi \"gi hémorragie"));
+    assertThat(vocabulary.descendants("SNOMED:10")).containsExactly("OMOP:99", "SNOMED:30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "48564f43 00000001 00000002 00000001 0161 0141 01 01 0162 00 00 00000000 00000006 0000000a",
+        "48564f43 00000003 00000002 00000001 0161 0141 02 00 00 0101 0162 00 02 00 00 00 00000000 00000009 00000010"
+      })
+  void earlierFormatsStillOpen(String hex) throws IOException {
+    byte[] body = HexFormat.of().parseHex(hex.replace(" ", ""));
     CRC32C checksum = new CRC32C();
     checksum.update(body);
     VocabularyFile old = open(Bytes.concat(body, Ints.toByteArray((int) checksum.getValue())));

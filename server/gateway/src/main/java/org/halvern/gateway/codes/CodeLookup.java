@@ -25,9 +25,15 @@ final class CodeLookup {
 
   /**
    * @param known whether a search would find it or, of a prefix, a stored code that it starts
+   * @param descendants how many codes the vocabulary lists under it, if it is not stored itself
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Entry(String code, String name, boolean known, @Nullable String suggestion) {}
+  record Entry(
+      String code,
+      String name,
+      boolean known,
+      @Nullable String suggestion,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int descendants) {}
 
   private final Catalogue catalogue;
 
@@ -41,9 +47,22 @@ final class CodeLookup {
     for (String code : codes) {
       Optional<String> name = nameOf(code);
       String suggestion = name.isPresent() ? null : suggestion(code, byLetters);
-      entries.add(new Entry(code, name.orElse(""), name.isPresent(), suggestion));
+      entries.add(
+          new Entry(
+              code, name.orElse(""), name.isPresent(), suggestion, descendantsIfUnstored(code)));
     }
     return entries;
+  }
+
+  private int descendantsIfUnstored(String code) {
+    return spellings(code).anyMatch(spelling -> catalogue.placeOf(spelling) >= 0)
+        ? 0
+        : spellings(code).mapToInt(spelling -> catalogue.concept(spelling).descendants()).sum();
+  }
+
+  private Stream<String> spellings(String code) {
+    VocabularyFile all = catalogue.vocabulary;
+    return Stream.concat(Stream.of(code), all == null ? Stream.of() : all.synonyms(code).stream());
   }
 
   /** Empty if the code is not known. One that is known may have an empty name. */
@@ -65,7 +84,7 @@ final class CodeLookup {
     VocabularyFile all = catalogue.vocabulary;
     return all == null
         ? Optional.empty()
-        : Stream.concat(Stream.of(code), all.synonyms(code).stream())
+        : spellings(code)
             .flatMap(spelling -> all.find(spelling).stream())
             .map(Concept::name)
             .findFirst();

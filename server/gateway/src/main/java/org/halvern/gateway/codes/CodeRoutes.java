@@ -111,6 +111,11 @@ public final class CodeRoutes {
 
   private static Found find(String text, int limit, Catalogue catalogue, Scheduler.Job job) {
     List<Catalogue.Hit> hits = new CodeSearch(text, limit, catalogue).run(job);
+    List<Catalogue.Hit> slips =
+        hits.isEmpty() ? new Slips(text).among(catalogue, limit, job) : List.of();
+    if (!slips.isEmpty()) {
+      return new Found(hits, new NearMisses(slips.getFirst().code(), slips));
+    }
     Optional<String> respelt =
         hits.isEmpty() ? new Respelling(text).among(catalogue, job) : Optional.empty();
     return new Found(

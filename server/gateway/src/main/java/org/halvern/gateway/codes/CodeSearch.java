@@ -12,21 +12,27 @@ import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 import org.halvern.gateway.codes.Catalogue.Hit;
+import org.halvern.model.CodeSet;
 import org.halvern.node.work.Scheduler;
 
 /**
- * One search. A code matches if the stem of each word is somewhere in the code or its name, in any
- * case. Codes that patients have come first, the commonest at the top. Codes that only the
- * vocabulary has follow, the broadest at the top, since those are the ones to put after UNDER.
- * Within each of the two, those that have the whole words come before those that have only stems.
+ * One search. A code matches if the stem of each word is somewhere in the code, its name or its
+ * synonyms, in any case. Codes that patients have come first, the commonest at the top. Codes that
+ * only the vocabulary has follow, the broadest at the top, since those are the ones to put after
+ * UNDER. Within each of the two, those that have the whole words come before those that have only
+ * stems or synonyms.
  */
 final class CodeSearch {
   private record Match(String code, long rank, int descendants, boolean hasWholeWords) {}
 
   private final String text;
+  private final String afterSystem;
 
   /** The text, and its other spellings in a query: a concept's code and its {@code OMOP:id}. */
   private final Set<String> exact = new HashSet<>();
+
+  /** The codes of the concept whose id the text is, if it is a number. */
+  private final Set<String> byId = new HashSet<>();
 
   private final List<String> words;
   private final List<String> stems;
@@ -36,17 +42,21 @@ final class CodeSearch {
 
   CodeSearch(String text, int limit, Catalogue catalogue) {
     this.text = CharMatcher.is('*').trimTrailingFrom(text.strip());
+    afterSystem = ":" + this.text;
     this.words = Words.of(this.text);
     this.stems = words.stream().map(Words::stem).toList();
     this.limit = limit;
     this.catalogue = catalogue;
     exact.add(this.text);
     VocabularyFile all = catalogue.vocabulary;
+    byId.add(CodeSet.ID_STEM + this.text);
     if (all != null) {
       exact.addAll(all.synonyms(this.text));
+      byId.addAll(all.synonyms(CodeSet.ID_STEM + this.text));
     }
     this.bestFirst =
         Comparator.comparing((Match match) -> !exact.contains(match.code()))
+            .thenComparing(match -> !isNumbered(match))
             .thenComparing(match -> match.rank() == 0)
             .thenComparing(match -> !match.hasWholeWords)
             .thenComparingLong(match -> -match.rank())
@@ -72,10 +82,15 @@ final class CodeSearch {
                         .map(this::match)));
           });
     }
-    exact.stream()
+    Stream.concat(exact.stream(), byId.stream())
         .filter(code -> catalogue.placeOf(code) >= 0 || (all != null && all.find(code).isPresent()))
         .forEach(code -> found.add(match(catalogue.concept(code))));
     return best(found.stream().distinct()).stream().map(one -> catalogue.hit(one.code)).toList();
+  }
+
+  /** A bare number may be a concept's id, or a stored code without its system. */
+  private boolean isNumbered(Match match) {
+    return byId.contains(match.code) || (match.rank > 0 && match.code.endsWith(afterSystem));
   }
 
   private Match match(SearchTexts.Entry stored) {
@@ -90,7 +105,10 @@ final class CodeSearch {
 
   private Match match(String code, SearchTexts.Entry entry) {
     return new Match(
-        code, catalogue.rank(code, entry.place()), entry.descendants(), has(entry.text(), words));
+        code,
+        catalogue.rank(code, entry.place()),
+        entry.descendants(),
+        has(Words.withoutSynonyms(entry.text()), words));
   }
 
   private static boolean has(String text, List<String> words) {

@@ -25,9 +25,13 @@ final class Words {
     return text.toLowerCase(Locale.ROOT);
   }
 
-  /** What a search looks through. */
+  /** What a search looks through. The words of synonyms are on a line of their own. */
   static String textOf(Concept concept) {
-    return lower(concept.code() + " " + concept.name());
+    return lower(concept.code() + " " + concept.name()) + "\n" + concept.otherWords();
+  }
+
+  static String withoutSynonyms(String text) {
+    return text.substring(0, text.lastIndexOf('\n'));
   }
 
   static List<String> of(String text) {

@@ -55,6 +55,26 @@ final class Browser implements AutoCloseable {
     var service =
         new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.orElseThrow().toFile());
     driver = new ChromeDriver(service.build(), options);
+    withholdEarlyCounts();
+  }
+
+  /** Whether one comes turns on the machine's load, so only a "late" {@link #intercept} has any. */
+  private void withholdEarlyCounts() {
+    String script =
+        """
+        const plainFetch = window.fetch;
+        window.isWithheld = (init) => `${init?.body}`.startsWith('{"countOf"') && window.traps?.["/v1/queries"] !== "late";
+        window.fetch = async (url, init) =>
+          isWithheld(init) ? new Response('{"error": "none", "retry": "never"}', { status: 404 }) : plainFetch(url, init);
+        """;
+    driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", script));
+  }
+
+  /** Goes to a new, empty tab, and returns its handle. */
+  String newTab() {
+    String handle = driver.switchTo().newWindow(WindowType.TAB).getWindowHandle();
+    withholdEarlyCounts();
+    return handle;
   }
 
   /** Repeats assertions until they hold. */
@@ -124,8 +144,9 @@ final class Browser implements AutoCloseable {
 
   /**
    * Changes the page's requests to a path until {@link #release}: "hold" delays them, "hang" never
-   * answers, "stall" sends only a head, and JSON with an HTTP status in "http" is the reply. Their
-   * bodies go to {@link #sent}.
+   * answers, "stall" sends only a head, "late" delays only the replies to whole queries, and JSON
+   * with an HTTP status in "http" is the reply. Their idempotency keys and bodies go to {@link
+   * #sent}.
    */
   void intercept(String path, String how) {
     driver.executeScript(
@@ -134,8 +155,14 @@ final class Browser implements AutoCloseable {
         traps[arguments[0]] = arguments[1];
         window.realFetch ??= window.fetch;
         window.fetch = async (url, init) => {
-          const how = traps[url.split("?")[0]];
-          if (how !== undefined) sent.push(init.body ?? "");
+          const how = isWithheld(init) ? undefined : traps[url.split("?")[0]];
+          if (how !== undefined) sent.push((init.headers?.["Idempotency-Key"] ?? "") + (init.body ?? ""));
+          if (how === "late" && init.body.includes("countOf")) await window.whole;
+          else if (how === "late") {
+            window.whole = realFetch(url, init);
+            await new Promise((go) => held.push(go));
+            return window.whole;
+          }
           if (how === "hold") await new Promise((go) => held.push(go));
           if (how === "hang") await new Promise((_, fail) => init.signal.addEventListener("abort", fail));
           if (how === "stall") return new Response(new ReadableStream({
@@ -160,7 +187,7 @@ final class Browser implements AutoCloseable {
   /** A new tab has the browser's history of queries, but no token. */
   void openInANewTab(String address, String token) {
     String old = driver.getWindowHandle();
-    String fresh = driver.switchTo().newWindow(WindowType.TAB).getWindowHandle();
+    String fresh = newTab();
     driver.switchTo().window(old).close();
     driver.switchTo().window(fresh).get(address);
     signIn(token);

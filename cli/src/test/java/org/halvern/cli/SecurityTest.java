@@ -18,6 +18,7 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.HttpReply;
 import org.halvern.client.QueryRequest;
+import org.halvern.model.Event;
 import org.halvern.node.auth.Authenticator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +63,39 @@ class SecurityTest {
   @AfterEach
   void mend() {
     CLUSTER.run("up").succeeded();
+  }
+
+  @Test
+  void aPaidRunGivesOneEarlyCountOfItsOwnQuestionToItsOwnToken() throws IOException {
+    Run token = CLUSTER.run("token create", "early", "--role=counts", "--queries-per-day=1");
+    try (var client =
+        HalvernClient.forCluster(
+            CLUSTER.directory(), CLUSTER.config(), token.succeeded().out().strip())) {
+      QueryRequest count = QueryRequest.of("\"W\"").with("countOf", "r");
+      assertThatThrownBy(() -> client.query(count)).hasMessageContaining("no early count");
+      JsonNode whole = client.query(QueryRequest.of("\"W\"").with("runId", "r")).body();
+      CLUSTER
+          .client()
+          .write("a", List.of(new Event("late", 1, false, "p1", "LATE", 0, Double.NaN, "")));
+      CLUSTER.client().write("a", List.of(Event.retraction("late", 2)));
+
+      for (QueryRequest other :
+          List.of(
+              QueryRequest.of("\"X\"").with("countOf", "r"),
+              count.with("sites", List.of("a")),
+              count.with("newSince", whole.at("/snapshot/id").asText()))) {
+        assertThatThrownBy(() -> client.query(other)).hasMessageContaining("no early count");
+      }
+      assertThatThrownBy(() -> client.query(count.with("attrition", true)))
+          .hasMessageContaining("no field");
+      assertThatThrownBy(() -> CLUSTER.client().query(count))
+          .hasMessageContaining("no early count");
+
+      JsonNode early = client.query(count).body();
+      assertThat(early.get("count")).isEqualTo(whole.get("count"));
+      assertThat(early.at("/snapshot/id")).isEqualTo(whole.at("/snapshot/id"));
+      assertThatThrownBy(() -> client.query(count)).hasMessageContaining("no early count");
+    }
   }
 
   @Test

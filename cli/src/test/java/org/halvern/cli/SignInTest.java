@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.openqa.selenium.WindowType;
 
 @EnabledIf(
     value = "org.halvern.cli.Browser#isInstalled",
@@ -85,7 +84,8 @@ class SignInTest extends WorkbenchFixture {
     logIn("leaver", "analysts", "");
     browser.sees("#show-token", "oidc:leaver");
     String first = browser.driver.getWindowHandle();
-    browser.driver.switchTo().newWindow(WindowType.TAB).get(page);
+    browser.newTab();
+    browser.driver.get(page);
     logIn("leaver", "analysts", "");
     browser.sees("#show-token", "oidc:leaver");
     signOutAtTheIssuer();

@@ -5,9 +5,12 @@ import static org.halvern.cli.Browser.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.halvern.node.http.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 
 /** Slow and failing replies, and slips of the hand: the page stays true, and loses no text. */
@@ -110,6 +113,66 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
   }
 
   @Test
+  void aLateAnswersCountComesFirstOnItsSnapshotAndCostsNoQuery() throws IOException {
+    Run token = CLUSTER.run("token create", "once", "--role=counts", "--queries-per-day=1");
+    browser.openInANewTab(page, token.succeeded().out().strip());
+    browser.all("#timeout option").getLast().click();
+    browser.intercept("/v1/queries", "late");
+    browser.run(BLEEDS);
+    browser.sees(".complete", "patients", "Its tables follow");
+    String early = browser.text(".count, .snapshot code");
+    browser.photograph("count-first");
+    assertThat(browser.all(".attrition")).isEmpty();
+
+    browser.release();
+    browser.sees(".attrition", "Left");
+    assertThat(browser.text(".count, .snapshot code")).isEqualTo(early);
+    assertThat(browser.text("#breakdown")).isNotEmpty();
+    assertThat(browser.all("#history button")).hasSize(1);
+  }
+
+  @Test
+  void anExportOfAnEarlyCountStaysWithItsWholeAnswer() {
+    browser.all("#timeout option").getLast().click();
+    browser.intercept("/v1/queries", "late");
+    browser.run(BLEEDS);
+    browser.sees(".complete", "25", "Its tables follow");
+    browser.click("Export CSV");
+    browser.sees("#result .remark", "Saved");
+    browser.release();
+    browser.sees("#result", "Left", "Saved");
+  }
+
+  @Test
+  void cancellingKeepsACountThatHasCome() {
+    browser.all("#timeout option").getLast().click();
+    browser.intercept("/v1/queries", "late");
+    browser.run(BLEEDS);
+    browser.sees(".complete", "25", "Its tables follow");
+    browser.click("Cancel");
+    browser.sees(".complete", "25", "has no tables");
+    browser.intercept("/v1/queries", "");
+    browser.click("Ask again");
+    browser.sees(".attrition", "40", "25");
+    assertThat(browser.sent()).contains(browser.text(".snapshot code"));
+  }
+
+  @Test
+  void aSaveThatIsTriedAgainKeepsItsKey() {
+    browser.write(BLEEDS);
+    browser.click("Save…");
+    browser.sees("#save-dialog", "Save");
+    browser.intercept("/v1/definitions", NO_LEDGER);
+    browser.press("retried", Keys.ENTER);
+    browser.sees("#save-remark", "No ledger");
+    browser.release();
+    browser.all("#save").getFirst().click();
+    browser.sees("#imported", "Saved");
+    var saves = browser.sent().lines().filter(line -> line.contains("retried")).toList();
+    assertThat(saves).hasSize(2).containsOnly(saves.getFirst()).noneMatch(s -> s.startsWith("{"));
+  }
+
+  @Test
   void aHungGatewayIsReported() {
     browser.intercept("/v1/queries", "hang");
     browser.run(BLEEDS);
@@ -163,9 +226,42 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
     browser.receive("paste", "[U]/L", "");
     assertThat(editorText()).isEqualTo("-- [U]/L");
     browser.write("DEFINE b = ");
-    browser.receive("paste", conceptSet(), "");
+    browser.receive("paste", Files.readString(AtlasSample.DEFINITION), "");
     browser.sees("#imported", "is a whole query");
     assertThat(editorText()).startsWith("DEFINE b =");
+  }
+
+  @Test
+  void aConceptSetGoesWhereTheQueryCallsForOne() throws IOException {
+    for (String start : List.of("DEFINE b = (", "UNDER \"RXNORM:1\" THEN WITHIN 30 DAYS ")) {
+      browser.write(start);
+      browser.receive("paste", conceptSet(), "");
+      browser.sees("#imported", "at the cursor");
+      assertThat(editorText()).startsWith(start).contains("UNDER \"SNOMED:4\"");
+    }
+    browser.sees("#meaning:not(.stale) #reading", "Celecoxib", "30 days", "Asthma");
+  }
+
+  @Test
+  void aValidCodeThatNeedsUnderSaysSo() {
+    browser.run("\"RXNORM:6789\"");
+    browser.sees(".unmatched", "with a name is valid", "Coxibs");
+    browser.sees("#unknown-codes", "UNDER also takes the 1 code below it");
+    eventually(() -> browser.click("Write UNDER"));
+    browser.click("Run");
+    browser.sees(".count", "40");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1118084, Coxibs, which UNDER takes",
+    "gi haemorrhage, Bleed, summed over sites",
+    "orphan, Nobody's disease, SNOMED:3",
+    "SNOEMD:2, Near misses, Bleed"
+  })
+  void theSearchFindsAnIdASynonymAndASlip(String typed, String first, String then) {
+    browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, "\"" + typed);
+    browser.sees(".cm-tooltip-autocomplete", first, then);
   }
 
   @Test

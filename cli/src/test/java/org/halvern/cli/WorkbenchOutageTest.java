@@ -106,7 +106,7 @@ class WorkbenchOutageTest extends WorkbenchFixture {
       browser.sees(".cm-tooltip-autocomplete", "no answer from b", "among those counted");
       browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, "\"ONLY:");
       browser.sees(".cm-tooltip-autocomplete", "no answer from b", "No match so far");
-      browser.sees("#unknown-codes", "counted so far");
+      browser.sees("#unknown-codes", "counted so far", "may have it");
     } finally {
       CLUSTER.run("up").succeeded();
     }
@@ -124,6 +124,9 @@ class WorkbenchOutageTest extends WorkbenchFixture {
         browser.driver.navigate().refresh();
         browser.sees("#show-token", "Waiting for the cluster");
         assertThat(browser.all("dialog[open]")).isEmpty();
+        browser.click("Waiting for the cluster");
+        assertThat(browser.text("#token-problem")).isNotEmpty();
+        browser.press(Keys.ESCAPE);
         browser.click("Run");
       }
       eventually(() -> assertThat(browser.text("#problem")).isNotEmpty());

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.halvern.gateway.codes.KnownTotals;
@@ -69,6 +70,12 @@ final class Asker {
 
   private CompletableFuture<?> noted = CompletableFuture.completedFuture(true);
 
+  /** Written after {@link #blurring}, and so publishes that to other threads. */
+  private volatile @Nullable String paidSnapshot;
+
+  /** What was paid gives an early count or is refunded, but not both. */
+  private final AtomicBoolean isClaimed = new AtomicBoolean();
+
   private record Blurring(Disclosure disclosure, long question, int paid) {}
 
   Asker(Principal principal, Planner.Output output, KnownTotals totals, BlurKeys keys) {
@@ -91,6 +98,7 @@ final class Asker {
             + ReportsWriter.rows(query.query().reports());
     int weight = Math.max(1, Math.ceilDiv(rows, ROWS_PER_QUERY));
     UnaryOperator<Plan> adapt = adapter(request, weight, snapshot, deadline);
+    paidSnapshot = snapshot.id();
     return planned(
         () ->
             Question.of(
@@ -111,6 +119,21 @@ final class Asker {
             Question.of(
                 query, false, false, Planner.Output.NONE, totals.latest()::eventsPerPatient, adapt),
         deadline);
+  }
+
+  /** The id of the snapshot, once the request has it and is paid for. For any thread. */
+  @Nullable String paidSnapshot() {
+    return paidSnapshot;
+  }
+
+  /** One who asks for the count alone on {@link #paidSnapshot}, and pays nothing. Only once. */
+  @Nullable Asker forEarlyCount() {
+    if (isClaimed.getAndSet(true)) {
+      return null;
+    }
+    var early = new Asker(principal, Planner.Output.NONE, totals, keys);
+    early.blurring = blurring;
+    return early;
   }
 
   private static Plan withTables(Plan plan, ParsedQuery query, QueryBody request) {
@@ -172,10 +195,12 @@ final class Asker {
     tellLedger(() -> keys.noteOutcome(name(), question, unfinished));
   }
 
-  /** For a refusal that tells nothing of any patient. */
+  /** For a refusal that tells nothing of any patient. After an early count, the rest is owed. */
   void refund() {
     int paid = blurring == null ? 0 : blurring.paid;
-    if (paid > 0) {
+    if (isClaimed.getAndSet(true)) {
+      noteOutcome(/* unfinished= */ true);
+    } else if (paid > 0) {
       tellLedger(() -> keys.refund(name(), paid));
     }
   }

@@ -126,7 +126,15 @@ public final class GatewayNode {
             new PartSender(node, merger, memory));
     Waiting waiting = new Waiting(coordinator, health::downAmong);
     LongJobs replies = new LongJobs(scheduler.background(), "large answer", MOST_LARGE_REPLIES);
-    new QueryRoute(coordinator, totals, blurKeys, waiting, memory, replies, metrics)
+    new QueryRoute(
+            coordinator,
+            totals,
+            blurKeys,
+            waiting,
+            new EarlyCounts(flow::hasQueue),
+            memory,
+            replies,
+            metrics)
         .addTo(node.http());
     node.http()
         .get(

@@ -52,7 +52,8 @@ record QueryBody(
           "coverage",
           "snapshot",
           "timeoutMs",
-          "waitMs");
+          "waitMs",
+          EarlyCounts.RUN_ID);
 
   static QueryBody from(JsonNode body) {
     return from(body, FIELDS);

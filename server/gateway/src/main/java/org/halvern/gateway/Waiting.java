@@ -72,11 +72,16 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
         next = Deadline.after(pause);
       }
     }
-    if (System.nanoTime() - startNanos > LONG_REQUEST.toNanos()) {
-      checkBeforeSending(
-          answer, token, new Deadline(deadline.endNanos() + request.timeout().toNanos()));
-    }
+    checkTokenIfLate(answer, request, token, startNanos);
     return answer;
+  }
+
+  static void checkTokenIfLate(
+      QueryResult answer, QueryBody request, TokenCheck token, long startNanos) {
+    if (System.nanoTime() - startNanos > LONG_REQUEST.toNanos()) {
+      long allowed = request.siteWait().plus(request.timeout()).toNanos();
+      checkBeforeSending(answer, token, new Deadline(startNanos + allowed));
+    }
   }
 
   /** The new answer, or the old one if a later attempt may do better. */

@@ -2,10 +2,13 @@
 
 import { anyReady, atAnyGateway, unlessStuck } from "./failover.js";
 
-/** @import { Answer, CodeName, Found, FoundCodes, Holder, Outline, Question, Sites } from "./types.js" */
+/** @import { Answer, CodeName, Complete, Found, FoundCodes, Holder, Outline, Question, Sites } from "./types.js" */
 
 const TOKEN_KEY = "halvern.token";
 const LONGEST_PAUSE_MILLIS = 5000;
+
+/** Nearly every everyday query is answered whole by then, and so is never asked twice. */
+const LATE_MILLIS = 500;
 
 /** The gateway's own limit for a request that states none, and what it is allowed beyond any. */
 const USUAL_LIMIT_MILLIS = 9000;
@@ -68,18 +71,18 @@ export const token = {
   onRejected: () => {},
 };
 
-/** @typedef {{body?: Record<string, unknown>, signal?: AbortSignal, secret?: string}} Options */
+/** @typedef {{body?: Record<string, unknown>, signal?: AbortSignal, secret?: string, key?: string}} Options */
 
 /**
  * An incomplete answer is returned, though its status is 503. Any other error is thrown.
  * @param {string} path
  * @param {Options} options
  */
-export function call(path, { body, signal, secret = token.get() }) {
+export function call(path, { body, signal, secret = token.get(), key }) {
   return atAnyGateway(
     (gateway, timeoutMs, isStuck) => {
       const sent = body?.timeoutMs ? { ...body, timeoutMs } : body;
-      return callOnce(gateway + path, { body: sent, signal, secret }, isStuck);
+      return callOnce(gateway + path, { body: sent, signal, secret, key }, isStuck);
     },
     Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS),
     signal,
@@ -91,13 +94,17 @@ export function call(path, { body, signal, secret = token.get() }) {
  * @param {Options} options
  * @param {() => Promise<boolean>} isStuck
  */
-async function callOnce(url, { body, signal, secret }, isStuck) {
+async function callOnce(url, { body, signal, secret, key }, isStuck) {
   const limit = Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS) + Number(body?.waitMs ?? 0);
   const hung = new AbortController();
   let timer = setTimeout(() => hung.abort(), limit + GRACE_MILLIS);
   const head = fetch(url, {
     method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
+    headers: {
+      Authorization: `Bearer ${secret}`,
+      "Content-Type": "application/json",
+      ...(key && { "Idempotency-Key": key }),
+    },
     body: body && JSON.stringify(body),
     signal: signal ? AbortSignal.any([signal, hung.signal]) : hung.signal,
   });
@@ -147,10 +154,42 @@ export function read(body, signal) {
  * Aborting closes the connection, which cancels the query on every node.
  * @param {Question & {breakdown: boolean, bySite: boolean, coverage: boolean, timeoutMs: number, waitMs?: number}} request
  * @param {AbortSignal} signal
+ * @param {(count: Complete) => void} [onCount] gets the bare count first, if the answer is late
  * @returns {Promise<Answer>}
  */
-export function ask(request, signal) {
-  return call("/v1/queries", { body: { ...request, attrition: true }, signal });
+export async function ask(request, signal, onCount) {
+  const runId = randomId();
+  const answered = new AbortController();
+  const waiting = AbortSignal.any([signal, answered.signal]);
+  if (onCount) askForCount(request, runId, waiting, onCount);
+  try {
+    return await call("/v1/queries", { body: { ...request, attrition: true, runId }, signal });
+  } finally {
+    answered.abort();
+  }
+}
+
+/**
+ * A gateway that is busy, or has yet to take the run's snapshot, says 404 at no cost to the sites.
+ * @param {Question & {timeoutMs: number}} request
+ * @param {string} countOf
+ * @param {AbortSignal} signal
+ * @param {(count: Complete) => void} onCount
+ */
+async function askForCount({ query, sites, newSince, timeoutMs }, countOf, signal, onCount) {
+  for (let pause = LATE_MILLIS; ; pause *= 2) {
+    await new Promise((resume) => setTimeout(resume, pause));
+    if (signal.aborted) return;
+    const body = { countOf, query, sites, newSince, timeoutMs };
+    const reply = await call("/v1/queries", { body, signal }).catch(asRefusal);
+    if (reply.status === "complete" && !signal.aborted) onCount(reply);
+    if (reply.status !== 404) return;
+  }
+}
+
+/** `crypto.randomUUID` is lacking on a page without TLS. */
+export function randomId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
 /**

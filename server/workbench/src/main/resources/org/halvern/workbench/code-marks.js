@@ -78,7 +78,8 @@ export function underlines(query, unmatched) {
 }
 
 /** @param {Unmatched} unmatched */
-export function repairLabel({ suggestion }) {
+export function repairLabel({ suggestion, needsUnder }) {
+  if (needsUnder) return "Write UNDER before it";
   return suggestion ? `Write ${quote(suggestion)}` : "Search for it";
 }
 
@@ -87,10 +88,13 @@ export function repairLabel({ suggestion }) {
  * @param {EditorView} view
  * @param {Unmatched} unmatched
  */
-export function repair(view, { code, suggestion }) {
+export function repair(view, { code, suggestion, needsUnder }) {
   const places = [...codesIn(view.state.doc.toString())].filter((one) => one.code === code);
   view.focus();
-  if (suggestion) {
+  if (needsUnder) {
+    const plain = places.filter(({ isPlain }) => isPlain);
+    view.dispatch({ changes: plain.map(({ from }) => ({ from, insert: "UNDER " })) });
+  } else if (suggestion) {
     const insert = quote(suggestion);
     view.dispatch({ changes: places.map(({ from, to }) => ({ from, to, insert })) });
   } else if (places.length > 0) {

@@ -58,9 +58,10 @@ function facts({ patients, units, descendants }, found) {
     typeof patients === "number"
       ? patients === 0
         ? `${where ? "none" : "at no site"}${where}`
-        : `up to about ${counted(patients, "patient")}${where}`
+        : `up to about ${counted(patients, "patient")}${where}, summed over sites`
       : `patients: ${patients}${where}`;
-  const below = descendants > 0 && counted(descendants, "descendant");
+  const advice = patients === 0 ? ", which UNDER takes" : "";
+  const below = descendants > 0 && counted(descendants, "descendant") + advice;
   return [stored, units.join(", "), below].filter(Boolean).join(" · ");
 }
 

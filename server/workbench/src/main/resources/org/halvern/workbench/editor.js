@@ -8,12 +8,18 @@ import { EditorView, keymap, lineNumbers, placeholder } from "@codemirror/view";
 import { codeNames, namesFor, repair, underlines } from "./code-marks.js";
 import { completion } from "./completion.js";
 import { byId } from "./dom.js";
-import { highlighting, NAME, QUOTED } from "./highlighting.js";
+import { highlighting, NAME, QUOTED, UNITS } from "./highlighting.js";
+import { COMMENT_OR_QUOTED } from "./quoted.js";
 
 /** @import { Diagnostic } from "@codemirror/lint" */
 /** @import { Unmatched } from "./types.js" */
 
 const FIRST_WORD = new RegExp(`^(${QUOTED.source}|${NAME.source}|.)`, "u");
+
+const BEFORE_SELECTOR = new RegExp(
+  `([(=,]|\\b(THEN|AND|OR|NOT|EXCEPT|OF|IN|FIRST|LAST|NEXT|DURING|(${UNITS.join("|")})S?|(LEAST|MOST) \\d+))$`,
+  "i",
+);
 
 export class Editor {
   #view;
@@ -68,10 +74,12 @@ export class Editor {
     this.#view.dispatch(state.replaceSelection(space + words));
   }
 
-  /** Whether the cursor follows "DEFINE name =". */
-  get awaitsDefinition() {
+  /** Whether the words before the cursor call for a selector. */
+  get awaitsSelector() {
     const { state } = this.#view;
-    return /\bDEFINE\s+\S+\s*=\s*$/i.test(state.sliceDoc(0, state.selection.main.from));
+    const before = state.sliceDoc(0, state.selection.main.from);
+    const words = before.replace(COMMENT_OR_QUOTED, (text) => (text[0] === '"' ? '""' : ""));
+    return BEFORE_SELECTOR.test(words.trimEnd());
   }
 
   /**

@@ -5,6 +5,7 @@ import { button, byId } from "./dom.js";
 
 /** No query starts so, and nor does a unit such as [U]/L or {cells}/uL. */
 const JSON_START = /^\s*(\[\s*)?\{\s*["}]/;
+const CONCEPT_SET = /^[^\n]*\nDEFINE concepts = (.*);\nconcepts\n$/s;
 const MOST_BYTES = 32 << 20;
 
 export class Importer {
@@ -138,18 +139,31 @@ export class Importer {
     } catch (thrown) {
       return this.#say(`${source} looks like ATLAS's JSON, but is not whole. ${thrown}`, "bad");
     }
-    if (this.#editor.awaitsDefinition) {
-      // Its translation begins with AS WRITTEN, which would change what the rest means.
-      return this.#say(`${source} is a whole query. Empty the editor to use it.`, "bad");
-    }
     this.#say("Translating…", "good");
     try {
-      this.#editor.text = (await read({ atlas }, signal)).query ?? "";
-      this.#editor.focus({ line: 1, column: 1 });
-      this.#say(`${source} is shown as a query. Ctrl+Z undoes this.`, "good");
+      this.#place((await read({ atlas }, signal)).query ?? "", source);
     } catch (thrown) {
       if (signal.aborted) return;
       this.#say(`${source} was not translated. ${asRefusal(thrown).message}`, "bad");
+    }
+  }
+
+  /**
+   * @param {string} query a translation
+   * @param {string} source
+   */
+  #place(query, source) {
+    const set = query.match(CONCEPT_SET)?.[1];
+    if (!this.#editor.awaitsSelector) {
+      this.#editor.text = query;
+      this.#editor.focus({ line: 1, column: 1 });
+      this.#say(`${source} is shown as a query. Ctrl+Z undoes this.`, "good");
+    } else if (set) {
+      this.#editor.insert(set.includes("\n) EXCEPT ") || set[0] !== "(" ? `(${set})` : set);
+      const caveat = 'Unless the query starts with AS WRITTEN, UNDER also follows "Maps to".';
+      this.#say(`${source} is a concept set, and now stands at the cursor. ${caveat}`, "good");
+    } else {
+      this.#say(`${source} is a whole query. Empty the editor to use it.`, "bad");
     }
   }
 

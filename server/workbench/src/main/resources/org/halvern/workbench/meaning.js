@@ -2,9 +2,9 @@
 
 import { asRefusal, persist, read, token } from "./api.js";
 import { repairLabel } from "./code-marks.js";
-import { button, byId, element, shown } from "./dom.js";
+import { button, byId, counted, element, shown } from "./dom.js";
 import { lookUp, showNames } from "./names.js";
-import { codesIn, quote } from "./quoted.js";
+import { codesIn, NO_CONCEPT, quote } from "./quoted.js";
 import { drawTimeline } from "./timeline.js";
 
 /** @import { Refusal } from "./api.js" */
@@ -125,18 +125,18 @@ export class Meaning {
     const entries = await persist(() => lookUp(query, signal), signal).catch(() => []);
     const tagValues = new Set(await this.#tagValues);
     if (signal.aborted) return;
+    const plain = new Set([...codesIn(query)].filter((one) => one.isPlain).map((one) => one.code));
+    // A set from ATLAS leaves descendants out on purpose, and lists many codes that nobody has.
+    const isTranslated = /^\s*AS WRITTEN/i.test(query);
     /** @type {Unmatched[]} */
-    const codes = entries
-      .filter(({ code, known }) => !tagValues.has(code) && !(this.#matched.get(code) ?? known))
-      .map(({ code, known, suggestion, searchedAll, blurred }) => {
-        const sure = searchedAll || this.#matched.has(code);
-        const who = sure ? "no patient" : "none of the patients counted so far";
-        const why = `${quote(code)} matches ${blurred ? "few or no patients" : who}.`;
-        const cause = CURLY_QUOTE.test(code)
-          ? "Its curly quotes open and close nothing: write straight ones."
-          : "It may be misspelt.";
-        return { code, suggestion, why: known ? why : `${why} ${cause}` };
-      });
+    const codes = entries.flatMap((entry) => {
+      const { code, known, suggestion, descendants, searchedAll } = entry;
+      const sure = searchedAll || this.#matched.has(code);
+      const needsUnder = sure && !!descendants && plain.has(code);
+      const mayMatch = this.#matched.get(code) ?? (known && (isTranslated || !needsUnder));
+      if (mayMatch || tagValues.has(code)) return [];
+      return [{ code, suggestion, needsUnder, why: whyUnmatched(entry, sure, needsUnder) }];
+    });
     this.#showUnmatched([...codes, ...this.#unmatchedTags]);
   }
 
@@ -172,4 +172,21 @@ export class Meaning {
     this.#card.classList.toggle("wide", timeline.scrollWidth > timeline.clientWidth);
     this.#card.classList.remove("stale");
   }
+}
+
+/**
+ * @param {import("./types.js").CodeName & {blurred?: boolean}} entry
+ * @param {boolean} sure whether every site was counted
+ * @param {boolean} needsUnder
+ */
+function whyUnmatched({ code, known, descendants = 0, blurred }, sure, needsUnder) {
+  if (code === NO_CONCEPT) return `${quote(code)} stands for a concept set that is empty here.`;
+  const who = sure ? "no patient" : "none of the patients counted so far";
+  const fact = `${quote(code)} matches ${blurred ? "few or no patients" : who}.`;
+  if (needsUnder) return `${fact} UNDER also takes the ${counted(descendants, "code")} below it.`;
+  if (known) return fact;
+  if (CURLY_QUOTE.test(code)) {
+    return `${fact} Its curly quotes open and close nothing: write straight ones.`;
+  }
+  return `${fact} ${sure ? "It may be misspelt." : "A site that was not counted may have it."}`;
 }

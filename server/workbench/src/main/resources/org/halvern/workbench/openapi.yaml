@@ -43,6 +43,8 @@ paths:
                 snapshot: {$ref: "#/components/schemas/SnapshotId"}
                 timeoutMs: {$ref: "#/components/schemas/Timeout"}
                 waitMs: {$ref: "#/components/schemas/Wait"}
+                runId: {type: string, description: A new random name for this request.}
+                countOf: {type: string, description: "Asks only for the count of the request with this runId, on its snapshot. Repeat its query or atlas, sites and newSince."}
                 explain: {type: boolean, default: false, description: Passed over without the role members.}
       responses:
         "200":
@@ -234,6 +236,7 @@ paths:
                         name: {type: string}
                         known: {type: boolean, description: Whether a search would find it.}
                         suggestion: {type: string}
+                        descendants: {type: integer, description: Present if it is not stored itself and UNDER would add codes.}
                   missingSites: {$ref: "#/components/schemas/Texts"}
                   partialSites: {$ref: "#/components/schemas/Texts"}
                   vocabularyVersion: {type: integer}

@@ -7,15 +7,19 @@ import { QUOTED } from "./highlighting.js";
  * @property {number} from
  * @property {number} to
  * @property {boolean} closed
+ * @property {boolean} isPlain whether neither UNDER nor MAPPED TO stands before it
  * @property {string} [code] unless it is a comment, a time, a unit, a tag or a title
  * @property {string} [tag] its text, if it may be a tag, a tag's key or a tag's value
  */
 
-const COMMENT_OR_QUOTED = new RegExp(`--.*|${QUOTED.source}`, "g");
+export const COMMENT_OR_QUOTED = new RegExp(`--.*|${QUOTED.source}`, "g");
 const BEFORE_NO_CODE =
   /(\b(SINCE|UNTIL|WITH|WHERE|TIMES|CALLED|SAVED|AT|CONVERTING|FROM|(?<!MAPPED\s+)TO)|[<=>]\s*[-+]?[.\d][-+.\de]*)$/i;
 const BEFORE_TAG = /\b(WITH|WHERE|TIMES)$/i;
 const LOOK_BACK = 200;
+
+/** What the translation of an ATLAS definition writes for a concept set with nothing in it. */
+export const NO_CONCEPT = "OMOP:none";
 
 /**
  * @param {string} query
@@ -35,15 +39,15 @@ export function* quotedIn(query) {
       text[0] === '"' && !BEFORE_NO_CODE.test(before) && (!inTagValues || text.includes(":"));
     const mayBeTag = text[0] === '"' && (isCode || inTagValues || BEFORE_TAG.test(before));
     const [code, tag] = [isCode, mayBeTag].map((is) => (is ? unquote(text) : undefined));
-    yield { from, to: end, closed, code, tag };
+    yield { from, to: end, closed, code, tag, isPlain: !/\b(UNDER|TO)$/i.test(before) };
     if (text[0] === '"') before = "";
   }
 }
 
 /** @param {string} query */
 export function* codesIn(query) {
-  for (const { from, to, closed, code } of quotedIn(query)) {
-    if (closed && code) yield { from, to, code };
+  for (const { from, to, closed, code, isPlain } of quotedIn(query)) {
+    if (closed && code) yield { from, to, code, isPlain };
   }
 }
 

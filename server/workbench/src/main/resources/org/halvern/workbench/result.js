@@ -4,6 +4,7 @@ import { asRefusal, exportCohort, token } from "./api.js";
 import { digest } from "./digest.js";
 import { button, byId, counted, element, save, shown } from "./dom.js";
 import { linkTo } from "./link.js";
+import { NO_CONCEPT } from "./quoted.js";
 
 /** @import { Answer, Complete, Count, Incomplete, Question, Snapshot } from "./types.js" */
 
@@ -12,6 +13,7 @@ import { linkTo } from "./link.js";
  * @property {Question} question the query, and the answer's snapshot
  * @property {boolean} earlier whether that snapshot was asked for, and so may not be the newest
  * @property {boolean} mayExport
+ * @property {HTMLElement} [actions] those that the same count already has, perhaps with an export under way
  * @property {() => number} timeoutMs
  * @property {(question: Question) => void} run
  */
@@ -30,8 +32,23 @@ export function countIn(answer, count) {
 /**
  * @param {Complete} answer
  * @param {Setting} setting
+ * @param {boolean} waiting whether the page still asks for the rest
+ * @param {string} obstacle
  */
-export function drawComplete(answer, setting) {
+export function drawCountAlone(answer, setting, waiting, obstacle) {
+  const again = button(["Ask again"], () => setting.run(setting.question), "quiet");
+  const rest = waiting
+    ? element("p", "busy inline rest", `The count is final. Its tables follow. ${obstacle}`)
+    : element("p", "notice rest", `The count is final, but has no tables. ${obstacle} `, again);
+  return drawComplete(answer, setting, rest);
+}
+
+/**
+ * @param {Complete} answer
+ * @param {Setting} setting
+ * @param {HTMLElement} table
+ */
+export function drawComplete(answer, setting, table = attrition(answer)) {
   const all = counted(Object.keys(answer.snapshot.versions).length, "site");
   const sites = answer.sites ? `${answer.sites.length} of ${all}` : all;
   const doubtful = answer.unmatchedCodes.length + answer.unmatchedTags.length > 0;
@@ -54,11 +71,11 @@ export function drawComplete(answer, setting) {
     change(answer, setting),
     personTime(answer),
     ...notes(answer),
-    attrition(answer),
+    table,
     blurring(answer),
     snapshot(answer.snapshot),
     setting.earlier && onNewest(setting),
-    actions(answer, setting),
+    setting.actions ?? actions(answer, setting),
   );
 }
 
@@ -194,11 +211,13 @@ function unmatched(texts, kind, { blurred }) {
     "div",
     "notice unmatched",
     element("strong", "", `${counted(texts.length, kind)} matched ${matched}. `),
-    "Check for a typo:",
+    kind === "code" ? "One with a name is valid; check any other for a typo:" : "Check for a typo:",
     element(
       "ul",
       "chips has-codes",
-      ...texts.slice(0, MOST_CODES_SHOWN).map((text) => element("li", "", text)),
+      ...texts
+        .slice(0, MOST_CODES_SHOWN)
+        .map((text) => element("li", "", text === NO_CONCEPT ? "an empty concept set" : text)),
     ),
     more > 0 && `and ${shown(more)} more.`,
   );
@@ -313,5 +332,5 @@ function actions(answer, { question, mayExport, timeoutMs }) {
     }
   });
   const controls = [exporter("Export CSV", "csv"), exporter("Export OMOP cohort", "omop"), copy];
-  return element("div", "", element("div", "actions", ...controls), remarks);
+  return element("div", "result-actions", element("div", "actions", ...controls), remarks);
 }

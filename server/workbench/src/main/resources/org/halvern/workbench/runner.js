@@ -6,10 +6,16 @@ import { byId, element } from "./dom.js";
 import { linkTo, showInAddressBar } from "./link.js";
 import { lookUp, showNames } from "./names.js";
 import { drawReports } from "./reports.js";
-import { canBeFinished, drawComplete, drawIncomplete, drawRefusal } from "./result.js";
+import {
+  canBeFinished,
+  drawComplete,
+  drawCountAlone,
+  drawIncomplete,
+  drawRefusal,
+} from "./result.js";
 import { siteChoice } from "./site-choice.js";
 
-/** @import { Answer, Question } from "./types.js" */
+/** @import { Answer, Complete, Question } from "./types.js" */
 
 /**
  * @typedef {object} Page
@@ -35,6 +41,8 @@ export class Runner {
   #sites;
   /** What to show if the run is cancelled now. @type {(() => void) | undefined} */
   #onCancel;
+  /** This run's count, if that came before its whole answer. @type {Complete | undefined} */
+  #count;
   #card = byId("result-card", HTMLElement);
   #cancel = byId("cancel", HTMLButtonElement);
 
@@ -83,6 +91,19 @@ export class Runner {
       coverage: siteChoice.showsCoverage(),
     };
     this.#sites = question.sites;
+    this.#count = undefined;
+    /** @param {Complete} count */
+    const onCount = (count) => {
+      this.#count = count;
+      this.unfinished = { ...question, snapshot: count.snapshot.id };
+      this.#present(question, count);
+      if (!waited) this.#bringIntoView();
+    };
+    const attempt = () => {
+      const snapshot = this.#count?.snapshot.id ?? question.snapshot;
+      const request = { ...question, ...tables, snapshot, timeoutMs: timeoutMs() };
+      return ask(request, signal, this.#count ? undefined : onCount);
+    };
     const cancelled = () => this.#show(element("p", "idle", "Cancelled."));
     this.#show(element("p", "idle busy", "Asking the sites…"), undefined, cancelled);
     byId("earlier-exports", HTMLElement).replaceChildren();
@@ -92,25 +113,26 @@ export class Runner {
     let waited = false;
     this.unfinished = question;
     try {
-      const answer = await persist(
-        () => ask({ ...question, ...tables, timeoutMs: timeoutMs() }, signal),
-        signal,
-        (refusal) => {
-          const { isOutage, retryAfterMs } = refusal;
-          if (!isOutage && !retryAfterMs) throw refusal;
-          waited = true;
-          const why = retryAfterMs ? drawQueued(retryAfterMs) : drawRefusal(refusal, question, run);
-          this.#show(why, query, cancelled);
-        },
-      );
+      const answer = await persist(attempt, signal, (refusal) => {
+        const { isOutage, retryAfterMs } = refusal;
+        if (!isOutage && !retryAfterMs) throw refusal;
+        waited = true;
+        if (this.#count) return this.#present(question, this.#count, refusal.message);
+        const why = retryAfterMs ? drawQueued(retryAfterMs) : drawRefusal(refusal, question, run);
+        this.#show(why, query, cancelled);
+      });
       this.unfinished = undefined;
       this.#present(question, answer);
-      if (!waited) this.#bringIntoView();
+      if (!waited && !this.#count) this.#bringIntoView();
       if (canBeFinished(answer)) await this.#finish(question, answer, tables, signal);
     } catch (thrown) {
       if (signal.aborted) return;
       this.unfinished = undefined;
       const refusal = asRefusal(thrown);
+      if (this.#count) {
+        this.#present(question, this.#count, refusal.message);
+        return this.cancel();
+      }
       const isMarked = !!refusal.place && query === editor.text && query.trim() !== "";
       this.#show(drawRefusal(refusal, question, run, isMarked), query);
       if (isMarked) meaning.showErrorOfRun(refusal);
@@ -156,14 +178,31 @@ export class Runner {
   /**
    * @param {Question} asked
    * @param {Answer} answer
-   * @param {string} [obstacle] why an incomplete one was not finished at the last try
+   * @param {string} [obstacle] why the last try did not give the whole answer
    */
   #present({ query, snapshot, newSince }, answer, obstacle) {
     const { meaning, past, importer, session, run } = this.#page;
     const question = { query, sites: answer.sites, snapshot: answer.snapshot.id, newSince };
     const mayExport = session.has("members");
-    const setting = { question, earlier: snapshot !== undefined, mayExport, timeoutMs, run };
-    if (answer.status === "complete") {
+    const count = this.#count;
+    const shown = count && this.#card.querySelector(".result-actions");
+    const actions = shown instanceof HTMLElement ? shown : undefined;
+    const setting = {
+      question,
+      earlier: snapshot !== undefined,
+      mayExport,
+      timeoutMs,
+      run,
+      actions,
+    };
+    if (count && (answer === count || answer.status === "incomplete")) {
+      const missing = answer.status === "incomplete" && answer.missingSites.join(", ");
+      const why = obstacle ?? (missing ? `No answer from ${missing}.` : "");
+      const stopped = () => this.#show(drawCountAlone(count, setting, false, why), query);
+      if (missing && !canBeFinished(answer)) stopped();
+      else this.#show(drawCountAlone(count, setting, true, why), query, stopped);
+      meaning.learnFromAnswer(query, count);
+    } else if (answer.status === "complete") {
       this.#show(drawComplete(answer, setting), query);
       showInCard("breakdown", drawBreakdown(answer));
       showInCard("reports", drawReports(answer, question));
@@ -174,7 +213,7 @@ export class Runner {
     } else {
       this.#show(drawIncomplete(answer, setting, false), query);
     }
-    past.add(question, answer);
+    past.add(question, count ?? answer);
     importer.noteKept(query);
     showInAddressBar(linkTo(question));
   }
@@ -196,7 +235,8 @@ export class Runner {
     showInCard("reports", []);
     this.markIfOutdated();
     showNames();
-    if (losesFocus) byId("run", HTMLButtonElement).focus({ preventScroll: true });
+    const isKept = focused instanceof HTMLElement && result.contains(focused);
+    if (losesFocus) (isKept ? focused : byId("run", HTMLElement)).focus({ preventScroll: true });
   }
 
   /** The count is at the card's top, which matters most where the whole card does not fit. */

@@ -1,6 +1,6 @@
 // Saves the editor's query as a definition.
 
-import { asRefusal, call } from "./api.js";
+import { asRefusal, call, randomId } from "./api.js";
 import { idOf, listDefinitions } from "./definitions.js";
 import { byId } from "./dom.js";
 
@@ -9,6 +9,8 @@ import { byId } from "./dom.js";
 export class Saver {
   /** @type {Definition[]} */
   #existing = [];
+  /** @type {{name: string, query: string, key: string} | undefined} */
+  #unconfirmed;
   #dialog = byId("save-dialog", HTMLDialogElement);
   #name = byId("save-name", HTMLInputElement);
   #remark = byId("save-remark", HTMLElement);
@@ -28,9 +30,14 @@ export class Saver {
     byId("save-form", HTMLFormElement).addEventListener("submit", async (event) => {
       event.preventDefault();
       const body = { name: this.#name.value.trim(), query: editor.text };
+      // Saving the same again after a failure is a retry, since the first may have counted.
+      if (this.#unconfirmed?.name !== body.name || this.#unconfirmed.query !== body.query) {
+        this.#unconfirmed = { ...body, key: randomId() };
+      }
       this.#submit.disabled = true;
       try {
-        const saved = await call("/v1/definitions", { body });
+        const saved = await call("/v1/definitions", { body, key: this.#unconfirmed.key });
+        this.#unconfirmed = undefined;
         this.#dialog.close();
         importer.tellOfSave(body.query, idOf(saved));
         onSaved();

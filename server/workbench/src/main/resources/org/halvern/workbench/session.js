@@ -21,6 +21,8 @@ export class Session {
   #listener;
   #checking = new AbortController();
   #rejection = "";
+  /** Why the token has not been checked yet. */
+  #outage = "";
   #dialog = byId("token-dialog", HTMLDialogElement);
   #input = byId("token", HTMLInputElement);
   #problem = byId("token-problem", HTMLElement);
@@ -71,7 +73,10 @@ export class Session {
   /** @param {string} secret */
   #check(secret) {
     this.#describe("Checking your token…");
-    this.#signIn(secret, () => this.#describe("Waiting for the cluster…", "light warn"));
+    this.#signIn(secret, ({ message }) => {
+      this.#outage = message;
+      this.#describe("Waiting for the cluster…", "light warn");
+    });
   }
 
   async #renew() {
@@ -86,7 +91,7 @@ export class Session {
     this.ask(asRefusal(thrown).message);
   }
 
-  ask(problem = this.#rejection) {
+  ask(problem = this.#rejection || this.#outage) {
     this.#problem.textContent = problem;
     this.#problem.hidden = !problem;
     for (const id of ["take-over", "sign-out"]) byId(id, HTMLButtonElement).hidden = !lastName();
@@ -130,7 +135,7 @@ export class Session {
     token.set(secret);
     sessionStorage.setItem(NAME_KEY, name);
     if (last !== name) return this.#leave({ name: takesOver ? name : last, takesOver });
-    this.#rejection = this.#input.value = "";
+    this.#rejection = this.#outage = this.#input.value = "";
     this.#describe(`Signed in as ${signIn.shownName() ?? name}`);
     this.#dialog.close();
     this.#listener.signedIn(name);

@@ -108,6 +108,7 @@ export interface CodeName {
   code: string;
   name: string;
   known: boolean;
+  descendants?: number;
   suggestion?: string;
 }
 
@@ -127,6 +128,7 @@ export interface Unmatched {
   code: string;
   isTag?: boolean;
   why: string;
+  needsUnder?: boolean;
   suggestion?: string;
 }
 

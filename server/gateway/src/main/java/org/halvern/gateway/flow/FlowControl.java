@@ -64,6 +64,11 @@ public final class FlowControl {
     admission.capacity.tickEnded(admission.queued() > 0 || load.takeBacklog());
   }
 
+  /** Whether some query waits for a place. */
+  public boolean hasQueue() {
+    return loop.read(admission::queued) > 0;
+  }
+
   public Health health() {
     return health;
   }

@@ -174,7 +174,7 @@ record OmopRows(
       if (form == null || tables.size() != 1) {
         return null;
       }
-      String table = Iterables.getOnlyElement(tables);
+      String table = tables.iterator().next();
       if (form.table.isEmpty() ? !AsWritten.TABLES.contains(table) : !form.table.equals(table)) {
         return null;
       }

@@ -34,9 +34,8 @@ record Outliner(Origins origins, TimeWords times, SelectorWords words) {
     return switch (pattern) {
       case Pattern.Each(Selector.AnyOf any) when words.isOfSeveralKinds(any) ->
           new Outline.AnyOf(any.branches().stream().map(one -> of(new Pattern.Each(one))).toList());
-      case Pattern.Alternatives any
-          when times.isOfStudy() && StudyReading.periodsIn(any) instanceof Selector rows ->
-          new Outline.Step(Pick.ANY, label(rows));
+      case Pattern.Alternatives any when times.isOfStudy() && StudyReading.isEachPeriod(any) ->
+          new Outline.Step(Pick.ANY, "observation period");
       case Pattern.Picked(boolean _, Pattern of, Pattern kept)
           when times.isOfStudy() && StudyReading.isLimited(of) && kept.equals(of) ->
           of(of);

@@ -181,7 +181,7 @@ final class Reading {
       case Pattern.Each(Selector selector) ->
           addStep(depth, lead + OmopWords.withArticle(noun(selector, false)));
       case Pattern.Edge edge -> addStep(depth, lead + edge(edge));
-      case Pattern.Alternatives any when asWritten && StudyReading.periodsIn(any) != null -> {
+      case Pattern.Alternatives any when asWritten && StudyReading.isEachPeriod(any) -> {
         notes.add(Note.OBSERVATION);
         addStep(depth, lead + "an observation period");
       }

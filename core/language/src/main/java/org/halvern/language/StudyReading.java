@@ -90,23 +90,20 @@ record StudyReading(Reading reading, Origins origins, TimeWords times) {
   }
 
   /**
-   * The rows, if the step is how an ObservationPeriod criterion takes them: joined where they
-   * overlap, and as they are if they end before they start. Otherwise null.
+   * Whether the step is how an ObservationPeriod criterion takes periods: joined where they
+   * overlap, and as they are if they end before they start.
    */
   @SuppressWarnings("ReferenceEquality") // Both are one definition.
-  static @Nullable Selector periodsIn(Pattern step) {
+  static boolean isEachPeriod(Pattern step) {
     return step instanceof Pattern.Alternatives(List<Pattern> both)
-            && both.size() == 2
-            && both.getFirst() instanceof Pattern.Periods joined
-            && joined.entries() instanceof Pattern.Each(Selector rows)
-            && StudyGuardWords.isObservation(joined.entries())
-            && new Exit.Offset(Anchor.END, 0).equals(onlyExit(joined))
-            && both.getLast()
-                instanceof Pattern.Guarded(Pattern.Each(Selector same), List<Guard> guards)
-            && same == rows
-            && guards.equals(
-                List.of(new Guard.Timed(Anchor.END, new Range(-Times.FOREVER, -1), true)))
-        ? rows
-        : null;
+        && both.size() == 2
+        && both.getFirst() instanceof Pattern.Periods joined
+        && joined.entries() instanceof Pattern.Each(Selector rows)
+        && StudyGuardWords.isObservation(joined.entries())
+        && new Exit.Offset(Anchor.END, 0).equals(onlyExit(joined))
+        && both.getLast()
+            instanceof Pattern.Guarded(Pattern.Each(Selector same), List<Guard> guards)
+        && same == rows
+        && guards.equals(List.of(new Guard.Timed(Anchor.END, new Range(-Times.FOREVER, -1), true)));
   }
 }

@@ -116,7 +116,6 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
   void aLateAnswersCountComesFirstOnItsSnapshotAndCostsNoQuery() throws IOException {
     Run token = CLUSTER.run("token create", "once", "--role=counts", "--queries-per-day=1");
     browser.openInANewTab(page, token.succeeded().out().strip());
-    browser.all("#timeout option").getLast().click();
     browser.intercept("/v1/queries", "late");
     browser.run(BLEEDS);
     browser.sees(".complete", "patients", "Its tables follow");
@@ -133,7 +132,6 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
 
   @Test
   void anExportOfAnEarlyCountStaysWithItsWholeAnswer() {
-    browser.all("#timeout option").getLast().click();
     browser.intercept("/v1/queries", "late");
     browser.run(BLEEDS);
     browser.sees(".complete", "25", "Its tables follow");
@@ -145,7 +143,6 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
 
   @Test
   void cancellingKeepsACountThatHasCome() {
-    browser.all("#timeout option").getLast().click();
     browser.intercept("/v1/queries", "late");
     browser.run(BLEEDS);
     browser.sees(".complete", "25", "Its tables follow");

@@ -61,9 +61,8 @@ final class StudyGuardWords {
   }
 
   static boolean isObservation(Pattern spans) {
-    return spans instanceof Pattern.Each(Selector selector)
-        && OmopRows.unfiltered(selector) instanceof OmopRows rows
-        && rows.table().equals(OmopRows.PERIODS);
+    OmopRows rows = spans instanceof Pattern.Each(Selector of) ? OmopRows.unfiltered(of) : null;
+    return rows != null && rows.table().equals(OmopRows.PERIODS);
   }
 
   private static GuardWords fact(String words) {

@@ -10,6 +10,9 @@ const LONGEST_PAUSE_MILLIS = 5000;
 /** Nearly every everyday query is answered whole by then, and so is never asked twice. */
 const LATE_MILLIS = 500;
 
+/** A query with a lower time limit ranks as if it had come earlier by the difference. */
+const UNHURRIED_MILLIS = 8000;
+
 /** The gateway's own limit for a request that states none, and what it is allowed beyond any. */
 const USUAL_LIMIT_MILLIS = 9000;
 const GRACE_MILLIS = 6000;
@@ -171,15 +174,17 @@ export async function ask(request, signal, onCount) {
 
 /**
  * A gateway that is busy, or has yet to take the run's snapshot, says 404 at no cost to the sites.
- * @param {Question & {timeoutMs: number}} request
+ * @param {Question} question
  * @param {string} countOf
  * @param {AbortSignal} signal
  * @param {(count: Complete) => void} onCount
  */
-async function askForCount({ query, sites, newSince, timeoutMs }, countOf, signal, onCount) {
+async function askForCount({ query, sites, newSince }, countOf, signal, onCount) {
   for (let pause = LATE_MILLIS; ; pause *= 2) {
     await new Promise((resume) => setTimeout(resume, pause));
     if (signal.aborted) return;
+    // A short limit moves it ahead of its own run, behind which it would wait for cores.
+    const timeoutMs = Math.max(UNHURRIED_MILLIS - 2 * pause, UNHURRIED_MILLIS / 2);
     const body = { countOf, query, sites, newSince, timeoutMs };
     const reply = await call("/v1/queries", { body, signal }).catch(asRefusal);
     if (reply.status === "complete" && !signal.aborted) onCount(reply);

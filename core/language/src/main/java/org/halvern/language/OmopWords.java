@@ -13,7 +13,7 @@ import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 import org.jspecify.annotations.Nullable;
 
-/** {@link OmopRows} in the words of ATLAS, such as "exposure to celecoxib". */
+/** {@link CriterionRows} in the words of ATLAS, such as "exposure to celecoxib". */
 final class OmopWords {
   private static final int CODES_SHOWN = 8;
 
@@ -60,7 +60,7 @@ final class OmopWords {
 
   /** Without an article. Null unless the selector is of OMOP's rows. */
   @Nullable String noun(Selector selector, boolean plural) {
-    OmopRows rows = OmopRows.of(selector, origins);
+    CriterionRows rows = CriterionRows.of(selector, origins);
     if (rows == null) {
       return null;
     }
@@ -91,7 +91,7 @@ final class OmopWords {
     return switch (table) {
       case "procedure_occurrence" -> "procedure";
       case "visit_occurrence" -> "visit";
-      case OmopRows.PERSONS -> "person record";
+      case CriterionRows.PERSONS -> "person record";
       default -> table.replace('_', ' ');
     };
   }

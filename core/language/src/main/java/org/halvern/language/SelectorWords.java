@@ -48,7 +48,8 @@ final class SelectorWords {
 
   /** The same, or null unless it is of OMOP's rows. A name's filters are not repeated. */
   @Nullable String rows(Selector selector, boolean plural) {
-    return asWritten && (origins.nameOf(selector) == null || OmopRows.unfiltered(selector) != null)
+    return asWritten
+            && (origins.nameOf(selector) == null || CriterionRows.unfiltered(selector) != null)
         ? omop.noun(selector, plural)
         : null;
   }
@@ -57,8 +58,8 @@ final class SelectorWords {
   boolean isOfSeveralKinds(Selector.AnyOf any) {
     return asWritten
         && origins.nameOf(any) == null
-        && OmopRows.of(any, origins) == null
-        && any.branches().stream().allMatch(one -> OmopRows.of(one, origins) != null);
+        && CriterionRows.of(any, origins) == null
+        && any.branches().stream().allMatch(one -> CriterionRows.of(one, origins) != null);
   }
 
   boolean namedDescendants() {

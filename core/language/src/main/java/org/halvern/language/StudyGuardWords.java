@@ -61,8 +61,9 @@ final class StudyGuardWords {
   }
 
   static boolean isObservation(Pattern spans) {
-    OmopRows rows = spans instanceof Pattern.Each(Selector of) ? OmopRows.unfiltered(of) : null;
-    return rows != null && rows.table().equals(OmopRows.PERIODS);
+    CriterionRows rows =
+        spans instanceof Pattern.Each(Selector of) ? CriterionRows.unfiltered(of) : null;
+    return rows != null && rows.table().equals(CriterionRows.PERIODS);
   }
 
   private static GuardWords fact(String words) {

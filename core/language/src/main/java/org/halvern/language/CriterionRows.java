@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param inEither whether {@code concepts} may also be in the source column
  * @param ways a row passes all filters of at least one
  */
-record OmopRows(
+record CriterionRows(
     String table,
     @Nullable Selector concepts,
     boolean withZero,
@@ -78,19 +78,20 @@ record OmopRows(
   }
 
   /** Null for any other selector. It looks behind no name for filters, so its work is bounded. */
-  static @Nullable OmopRows of(Selector selector, Origins origins) {
+  static @Nullable CriterionRows of(Selector selector, Origins origins) {
     return of(selector, origins, /* isOutermost= */ true);
   }
 
-  private static @Nullable OmopRows of(Selector selector, Origins origins, boolean isOutermost) {
-    OmopRows bare = unfiltered(selector);
+  private static @Nullable CriterionRows of(
+      Selector selector, Origins origins, boolean isOutermost) {
+    CriterionRows bare = unfiltered(selector);
     if (bare != null || (!isOutermost && origins.nameOf(selector) != null)) {
       return bare;
     }
     return switch (selector) {
       case Selector.EndOf _, Selector.Today _ -> null;
       case Selector.Filtered filter -> {
-        OmopRows rows = of(filter.of(), origins, false);
+        CriterionRows rows = of(filter.of(), origins, false);
         yield rows == null
             ? null
             : rows.with(
@@ -99,10 +100,10 @@ record OmopRows(
                     .toList());
       }
       case Selector.AnyOf(List<Selector> branches) -> {
-        OmopRows first = null;
+        CriterionRows first = null;
         List<List<Selector.Filtered>> ways = new ArrayList<>();
         for (Selector branch : branches) {
-          OmopRows rows = of(branch, origins, false);
+          CriterionRows rows = of(branch, origins, false);
           if (rows == null || (first != null && !first.differsOnlyInFilters(rows))) {
             yield null;
           }
@@ -115,7 +116,7 @@ record OmopRows(
     };
   }
 
-  static @Nullable OmopRows unfiltered(Selector selector) {
+  static @Nullable CriterionRows unfiltered(Selector selector) {
     return new Shape().rowsOf(selector);
   }
 
@@ -123,11 +124,11 @@ record OmopRows(
     return ways.getFirst().isEmpty();
   }
 
-  private OmopRows with(List<List<Selector.Filtered>> others) {
-    return new OmopRows(table, concepts, withZero, sources, inEither, others);
+  private CriterionRows with(List<List<Selector.Filtered>> others) {
+    return new CriterionRows(table, concepts, withZero, sources, inEither, others);
   }
 
-  private boolean differsOnlyInFilters(OmopRows other) {
+  private boolean differsOnlyInFilters(CriterionRows other) {
     return table.equals(other.table)
         && withZero == other.withZero
         && inEither == other.inEither
@@ -169,7 +170,7 @@ record OmopRows(
     private final List<Selector> sets = new ArrayList<>();
     private int parts;
 
-    @Nullable OmopRows rowsOf(Selector selector) {
+    @Nullable CriterionRows rowsOf(Selector selector) {
       Form form = FORMS.get(of(selector));
       if (form == null || tables.size() != 1) {
         return null;
@@ -178,7 +179,7 @@ record OmopRows(
       if (form.table.isEmpty() ? !AsWritten.TABLES.contains(table) : !form.table.equals(table)) {
         return null;
       }
-      return new OmopRows(
+      return new CriterionRows(
           table,
           form.concepts == NONE ? null : sets.get(form.concepts),
           form.withZero,

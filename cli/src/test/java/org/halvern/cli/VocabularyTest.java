@@ -45,6 +45,8 @@ class VocabularyTest {
     assertThat(loadVocabulary("1,2\n")).contains("version 1");
     JsonNode first = CLUSTER.run("query", "--json", UNDER_BLEED).succeeded().json();
     assertThat(first.path("count").asInt()).isOne();
+    assertThat(CLUSTER.run("query", "\"SNOMED:10\"").succeeded().out())
+        .contains(UNDER_BLEED + " also takes the codes below it");
     assertThat(search("BLEED").findValuesAsText("code"))
         .containsExactly("SNOMED:30", "SNOMED:20", "SNOMED:10");
     assertThat(search("bleed", "upp").findValuesAsText("name")).containsExactly("Upper bleed");

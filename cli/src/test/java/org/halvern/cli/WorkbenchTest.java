@@ -43,7 +43,8 @@ class WorkbenchTest extends WorkbenchFixture {
       assertThat(Files.readAllLines(zip.getPath("cohort.csv")))
           .hasSize(26)
           .contains("1,25,2024-01-01,2024-01-01");
-      assertThat(Files.readString(zip.getPath("cohort.json"))).contains("SNOMED:typo");
+      assertThat(Files.readString(zip.getPath("cohort.json")))
+          .contains("SNOMED:typo", "\"breakdown\"");
     }
     browser.write("\"RXNORM:1\"");
     browser.sees("#outdated", "has changed");

@@ -1,7 +1,10 @@
 package org.halvern.cli.query;
 
+import static org.halvern.cli.common.HalvernCommand.printable;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
@@ -10,6 +13,7 @@ import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.model.Refusal;
+import org.halvern.model.query.Selectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,8 +75,27 @@ public final class QueryCommand extends HalvernCommand {
       out().println();
     } else {
       AnswerText.print(answer, out());
+      if (answer instanceof Answer.Complete complete) {
+        suggestUnder(asked.text(), complete);
+      }
     }
     return answer instanceof Answer.Complete ? ExitCode.DONE : ExitCode.INCOMPLETE;
+  }
+
+  /** The answer cannot tell a valid ingredient from a typo, and asking would delay the command. */
+  private void suggestUnder(String text, Answer.Complete answer) {
+    boolean hasVocabulary = answer.body().at("/snapshot/vocabularyVersion").asLong() > 0;
+    if (hasVocabulary && !text.isEmpty() && !Ascii.toUpperCase(text).contains("UNDER")) {
+      answer.unmatchedCodes().stream()
+          .filter(code -> !code.endsWith("*"))
+          .findFirst()
+          .ifPresent(
+              code ->
+                  out()
+                      .printf(
+                          "If the code is right, UNDER %s also takes the codes below it.%n",
+                          printable(Selectors.quote(code))));
+    }
   }
 
   private QueryRequest request(QueryText.Asked asked) {

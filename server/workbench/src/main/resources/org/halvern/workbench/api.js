@@ -198,7 +198,7 @@ export function randomId() {
 }
 
 /**
- * @param {Question} question
+ * @param {Question & {breakdown: boolean}} question
  * @param {"csv" | "omop"} format
  * @param {number} timeoutMs
  */

@@ -193,7 +193,7 @@ paths:
                   codes: {$ref: "#/components/schemas/Codes"}
                   nearMisses:
                     type: object
-                    description: Only if no code matches. What a respelt or shorter search finds.
+                    description: Only if no code matches. What a respelt or shorter search finds, or the stored codes that are one slip away.
                     required: [search, codes]
                     properties: {search: {type: string}, codes: {$ref: "#/components/schemas/Codes"}}
                   missingSites: {$ref: "#/components/schemas/Texts"}

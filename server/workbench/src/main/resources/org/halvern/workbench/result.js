@@ -302,7 +302,8 @@ function actions(answer, { question, mayExport, timeoutMs }) {
       try {
         const asked = digest(question.query + (question.sites ?? ""));
         const name = `cohort-${format}-${question.snapshot}-${asked}.zip`;
-        save(await exportCohort(question, format, timeoutMs()), name);
+        const breakdown = byId("with-breakdown", HTMLInputElement).checked;
+        save(await exportCohort({ ...question, breakdown }, format, timeoutMs()), name);
         outcome.replaceChildren(`Saved ${name}: the table, and the record of how it was made.`);
       } catch (thrown) {
         const why = asRefusal(thrown).message.replace(/\.$/, "");

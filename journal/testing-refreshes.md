@@ -26,7 +26,7 @@ The first fix covered only retractions after the erasure, on the guess that a co
 Keeping its rows about visits would make every first load read 75 million rows that most never need. The folder keeps each hierarchy's size and a digest instead. A load that lacks an earlier one stops at a visit concept that is new or classed otherwise, unless its own hierarchy is larger and classes the concept, as a newer vocabulary does.
 
 **A dealt source** was first known only by the command's folder, so one site's `--replace` from another folder still doubled rows. The site now records it, and the command's check is gone.
-Earlier releases recorded only that the ids are the network's, so such a source stops once. Asking the other sites would not settle it, since most call their own source `omop` too.
+Earlier releases recorded only that the ids are the network's, so at first every such source stopped once. That made an ordinary upgrade need `--yes`. It now stops only if the load does not repeat `--ids network`, which a dealt load never needed. Asking the other sites would not settle it, since most call their own source `omop` too.
 
 ## What held
 

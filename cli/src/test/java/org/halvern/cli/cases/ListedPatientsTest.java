@@ -111,6 +111,16 @@ final class ListedPatientsTest {
   }
 
   @Test
+  void anEarlierReleasesSourceMayHaveBeenDealtUnlessTheLoadRepeatsItsIds() {
+    LoadOrder own = order(Kind.TABLES, Mode.REPLACE, TABLES);
+    send(own.with(ofAll(0, 0)), result("p1", 1));
+
+    LoadOrder unsaid = own.with(LoadOrder.PatientIds.UNSAID).with(ofAll(0, 1));
+    assertThatThrownBy(() -> send(unsaid, result("p1", 1))).hasMessageContaining("may have dealt");
+    assertThat(send(own.with(ofAll(0, 1)), result("p1", 1)).stops()).isEmpty();
+  }
+
+  @Test
   void aCorrectedDischargeFollowsItsFormerIdAndLeavesItsEncounter() {
     String formerId = RowIds.ofResource("Encounter", "first", 1);
     Event admission = joint("first", 0, Codes.ADMISSION, 1);

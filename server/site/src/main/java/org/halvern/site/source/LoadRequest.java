@@ -81,18 +81,23 @@ public final class LoadRequest {
   }
 
   private void stopIfDealt(Source replaced) {
-    // Of a dealt load, earlier releases recorded only that its ids are the network's.
+    // Of a dealt load, earlier releases recorded only that its ids are the network's. A site's own
+    // load that said so says it again.
     boolean mayBeShare =
         isDataSet()
+            && order.ids() == PatientIds.UNSAID
             && Sources.holdsRows(replaced)
             && replaced.getKeptChange() == 0
             && idsOf(replaced) == PatientIds.NETWORK;
     if (replaced.getIsShare() || mayBeShare) {
       stop(
           ("this load takes the place of a source that %s. The other sites keep their shares and"
-                  + " corrections, so those rows would count twice. Load with --deal; or give --yes,"
-                  + " and unload any shares at the other sites")
-              .formatted(mayBeShare ? "an earlier release may have dealt" : "was dealt"));
+                  + " corrections, so those rows would count twice. Load with --deal; or %s")
+              .formatted(
+                  mayBeShare ? "an earlier release may have dealt" : "was dealt",
+                  mayBeShare
+                      ? "if it is this site's own, give --ids network as you did then"
+                      : "give --yes, and unload that source at the other sites"));
     }
   }
 

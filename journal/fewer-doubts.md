@@ -36,6 +36,11 @@ Now one site's instants are sure in their own order, unless something negated is
 
 **Births a round later** cost no round for pieces or for long chains. For blurred times they cost one, which at full size took 135 ms on average under load. They spare about 80 MB and 10 core-seconds, which we put at 140 ms. So that case is even in time, and was kept because it reveals fewer births.
 
+## On the kept-back shapes
+
+They ran once at the end, on 225,000 patients, and gave the answers of 0.3.0. The page's request sent 99 MB, where 0.3.0 sent 256. [Before these changes](the-pages-request.md#on-the-kept-back-shapes) that ratio was 0.51, and it is now 0.39.
+A heavy one takes 3.7 rounds, where 0.3.0 took 3.2. So the aim of fewer rounds was missed.
+
 ## What failed
 
 | Tried | Outcome |

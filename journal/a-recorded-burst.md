@@ -17,7 +17,7 @@ So `experiments/full-size/timeline.py` now records each machine's cores, and eac
 - **Hedges have a budget at each node too.** In the simulation, a site that was slow on all replicas got every call three times. A hedge that wins costs nothing.
 - **A round moves the limit once,** by the longer of its own wait and its merge's. Light queries have a limit that heavy rounds do not move.
 - **Heavy means 220 ns for each patient at a site,** which is 9 core-seconds at full size, and never less than 4. The gateway scales the cost in a `Priority` down, so no message changed. A fixed threshold would have made 83% of everyday counts heavy at 200 million patients.
-- **A light query gets about one part for each gateway.** Any query gets fewer while others wait.
+- **A light query gets at most about eight parts,** or one for each gateway. Any query gets fewer while others wait.
 - **`Capacity` learns how fast a backlog is worked off,** from the core time that replies report while anything waits. Every wide query makes such a moment, so it is known before a burst. Half a second into a queue, a heavy query that would end after seven tenths of its time is refused. Later it is refused only if it would take twice the time that it has left.
 
 ## In the simulation
@@ -44,8 +44,20 @@ The network is warmed by ordinary traffic first. *Measured* costs are 0.8 to 6 c
 
 We took 0.7. Real clients also take a refused query to the other gateways, and the page and `--wait` queue it.
 
+## On one machine
+
+12 sites of one replica with 200,000 patients, on 32 idle cores, with counts and the page's request. The commits took turns, and three answers of each step were checked. Hardly any query is heavy there, so this shows the parts and the limit.
+
+| | d86f82de | 658fdd3e |
+| --- | --- | --- |
+| 800 at once: answers a second | 106, 123, 100 | 151, 144, 131 |
+| Everyday p99, s | 5.6, 4.1, 5.4 | 3.2, 3.6, 4.1 |
+| 250,000 an hour: everyday p99, ms | 184, 161, 198 | 190, 207, 238 |
+| One at a time: p99, ms | 153, 144, 136 | 188, 219, 223 |
+
 ## What we got wrong
 
+- **Light queries first got only four parts on two gateways.** We blame that for the last two rows. On an idle network of that size they now get what they had. That has not been timed again.
 - **A limit of their own let light queries starve a heavy one.** Its waits had been what made room for it. They do so again once light queries queue that rank after it.
 - **We first trusted a capacity from the first half second,** times three. That refused four queries of a burst that fitted. A gateway now refuses nothing early until it has seen 3 s of backlog.
 - **We expected fewer parts to help the simulated burst.** It changed nothing (144 refused against 143), but a call costs a third as much there as in the record.

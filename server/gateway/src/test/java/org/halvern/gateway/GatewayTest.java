@@ -278,9 +278,12 @@ class GatewayTest {
 
   @Test
   void noUpperBoundHoldsWhileTheLedgerMayHideTooMany() throws IOException {
-    Map<String, Object> old = Map.of("query", QUERY, "snapshot", members().body().at("/snapshot/id").asText());
-cluster.goneSites = ImmutableSet.of("a", "b", "c"); assertThat(cluster.query(old).body().has("maxCount")).isTrue();
-    cluster.mayHideTooMany = true; assertThat(cluster.query(old).body().fieldNames())
+    Map<String, Object> old =
+        Map.of("query", QUERY, "snapshot", members().body().at("/snapshot/id").asText());
+    cluster.goneSites = ImmutableSet.of("a", "b", "c");
+    assertThat(cluster.query(old).body().has("maxCount")).isTrue();
+    cluster.mayHideTooMany = true;
+    assertThat(cluster.query(old).body().fieldNames())
         .toIterable()
         .contains("certainCount")
         .doesNotContain("maxCount", "undeterminedCount");

@@ -182,7 +182,7 @@ public final class OmopVocabulary {
     }
   }
 
-  private void addSynonym(Row row) {
+  private void addSynonym(Row row) throws IOException {
     int number = concept(id(row, "concept_id")).listed;
     if (number >= 0) {
       builder.addSynonym(number, searchable(row.literal("concept_synonym_name")));

@@ -2,9 +2,6 @@ package org.halvern.formats.vocabulary;
 
 import static java.util.Objects.requireNonNull;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.protobuf.CodedOutputStream;
 import java.io.BufferedOutputStream;
@@ -17,25 +14,22 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** Collects codes and their descendants in any order, and writes a {@link VocabularyFile}. */
 public final class VocabularyBuilder {
   private record Entry(String code, String name, int number, long conceptId, boolean valid) {}
 
-  private static final Splitter INTO_WORDS =
-      Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
-
   private final Map<String, String> codesOfLaterUsers = new TreeMap<>();
   private final List<Entry> entries = new ArrayList<>();
-  private final IntObjectHashMap<String> otherWords = new IntObjectHashMap<>();
   private final Map<Relation, Links> links =
       Maps.toMap(EnumSet.allOf(Relation.class), _ -> new Links());
+  private @Nullable SynonymWords synonyms;
 
   /** Returns a number for {@link #link}. A code that is added twice has the links of both. */
   public int add(String code, String name) {
@@ -48,18 +42,12 @@ public final class VocabularyBuilder {
     return entries.size() - 1;
   }
 
-  /** Keeps only the words by which a search would not find the code yet, and those are few. */
-  public void addSynonym(int number, String synonym) {
-    String name = entries.get(number).name.toLowerCase(Locale.ROOT);
-    var kept = new StringBuilder(otherWords.getOrDefault(number, ""));
-    for (String word : INTO_WORDS.split(synonym.toLowerCase(Locale.ROOT))) {
-      if (!name.contains(word) && kept.indexOf(word) < 0) {
-        kept.append(kept.isEmpty() ? "" : " ").append(word);
-      }
+  /** Only the words that the code's name lacks are kept. */
+  public void addSynonym(int number, String synonym) throws IOException {
+    if (synonyms == null) {
+      synonyms = new SynonymWords();
     }
-    if (!kept.isEmpty()) {
-      otherWords.put(number, kept.toString());
-    }
+    synonyms.add(number, synonym);
   }
 
   /** See {@link org.halvern.model.Vocabulary#laterUsers}. */
@@ -162,7 +150,7 @@ public final class VocabularyBuilder {
       while (nextId < withIds.size() && withIds.get(nextId).code.equals(entry.code)) {
         nextId++;
       }
-      String words = otherWords.getOrDefault(entry.number, "");
+      String words = synonyms == null ? "" : synonyms.beyond(entry.name, entry.number);
       out.writeStringNoTag(entry.code);
       out.writeStringNoTag(entry.name);
       out.writeUInt32NoTag(

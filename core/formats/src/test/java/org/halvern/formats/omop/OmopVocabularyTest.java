@@ -135,13 +135,13 @@ class OmopVocabularyTest {
         folder.resolve("CONCEPT_SYNONYM.csv"),
         """
         concept_id\tconcept_synonym_name\tlanguage_concept_id
-        1\tGI Bleed\t4180186
+        1\tUpper GI Bleed\t4180186
         1\t"GI hémorragie\t4180190
         777\tUnlisted\t4180186
         """);
     VocabularyFile vocabulary = open(build(CONCEPTS, ANCESTORS));
     assertThat(vocabulary.concepts(0, vocabulary.size(), List.of("gi")))
-        .containsExactly(new Concept("SNOMED:10", "Bleed", 2, "gi \"gi hémorragie"));
+        .containsExactly(new Concept("SNOMED:10", "Bleed", 2, "\"gi hémorragie upper"));
     assertThat(vocabulary.descendants("SNOMED:10")).containsExactly("OMOP:99", "SNOMED:30");
   }
 

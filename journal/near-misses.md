@@ -30,6 +30,25 @@ With 1,000,000 concepts and 50,000 stored codes, the third try of each on a 32-c
 
 A pasted query of 20,000 codes, half of them unknown, was named and underlined in 3.8 s, and then took 19 ms a key.
 
+## Ids, synonyms and slips
+
+A later test found nothing for a concept's id, for "GI bleed", or for a code with two digits swapped.
+
+A search is a bag of words, so the vocabulary keeps only those words of `concept_synonym` that a name lacks. They lie in the code's record, where the scan of raw bytes finds them. The price is that a result cannot say which synonym matched.
+We first held those words on the heap while building. With four million invented synonyms, a load that had fitted in 4 GiB ran out of memory. They now wait in a temporary file, and it fits again. The vocabulary grew from 810 to 928 MB.
+
+A near number is still another thing, so a slip is never repaired by one click. The search lists the stored codes that are one slip away with their names, swaps first.
+
+With six million concepts and those synonyms, five tries each on a busy machine:
+
+| Request | Seconds |
+| --- | --- |
+| A name, as the gateway's first searches of this vocabulary | 3.0, 0.6, 0.5, 0.13, 0.11 |
+| A concept's id | 0.11 to 0.13 |
+| A code with two digits swapped | 0.10 to 0.22 |
+| Two words that match nothing | 0.21 to 0.35 |
+| Naming 1,000 stored codes; 1,000 concept ids | 0.02 to 0.04; 0.09 to 0.14 |
+
 ## What is left
 
-A misspelt name that only the vocabulary has gets no near miss. Synonyms ("heart attack") need OMOP's `concept_synonym`, which is not loaded.
+A misspelt name that only the vocabulary has gets no near miss, and nor does such a code.

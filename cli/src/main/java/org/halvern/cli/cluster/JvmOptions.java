@@ -109,6 +109,8 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             // Mapped where it was made, the class cache is shared by all nodes, not copied by each.
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:ArchiveRelocationMode=0",
+            // By default an idle node wakes four times a second for this.
+            "-XX:AsyncDeflationInterval=5000",
             // This optimization loses live objects: journal/bugs/compiler-loses-objects.md.
             "-XX:-ReduceAllocationMerges",
             "--enable-native-access=ALL-UNNAMED",

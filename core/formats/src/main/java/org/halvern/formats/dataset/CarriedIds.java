@@ -54,6 +54,9 @@ final class CarriedIds {
       List<Outcome> after,
       IntUnaryOperator keptPlace,
       KnownCorrections corrections) {
+    if (ids.isEmpty() && corrections.isEmpty() && keepsEveryId(before, after)) {
+      return;
+    }
     ListMultimap<Dated, Event> earlier = ArrayListMultimap.create();
     Set<String> standing = new HashSet<>();
     forEachEvent(addedTo(before), (row, event) -> earlier.put(new Dated(row, event.code()), event));
@@ -90,6 +93,14 @@ final class CarriedIds {
     return ids.values().stream()
         .map(id -> new KeptRow(TABLE, "", List.of(), id.getBytes(UTF_8)))
         .toList();
+  }
+
+  private static boolean keepsEveryId(List<Outcome> before, List<Outcome> after) {
+    Set<String> kept = new HashSet<>();
+    after.forEach(row -> row.events().forEach(event -> kept.add(event.id())));
+    return before.stream()
+        .flatMap(row -> row.events().stream())
+        .allMatch(event -> kept.contains(event.id()));
   }
 
   private String withFormerIds(String id) {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.halvern.model.Background;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.files.StoreFiles;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class Maintenance implements Compactor.Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
   private static final Duration TICK = Duration.ofSeconds(1);
+  private static final int SEGMENTS_PER_TICK = 8;
+  private static final int MOST_TICKS = 10;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(20);
@@ -72,10 +75,10 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     background = options.background();
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     if (options.background()) {
-      repeat(this::groupNewIds, Duration.ZERO);
-      repeat(this::flush, TICK);
-      repeat(this::verifyTouchedFiles, TICK);
-      repeat(options.merges().paced(this::compactAsNeeded), TICK);
+      repeat(this::groupNewIds, Duration.ZERO, () -> TICK);
+      repeat(this::flush, TICK, () -> TICK);
+      repeat(this::verifyTouchedFiles, TICK, this::betweenSurveys);
+      repeat(options.merges().paced(this::compactAsNeeded), TICK, this::betweenSurveys);
     }
   }
 
@@ -210,20 +213,26 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     return true;
   }
 
-  private void repeat(Runnable task, Duration delay) {
+  /** For tasks that look at every segment, and between loads nearly always find nothing to do. */
+  private Duration betweenSurveys() {
+    int ticks = Math.clamp(head.state().segments().size() / SEGMENTS_PER_TICK, 1, MOST_TICKS);
+    return since(lastBulkNanos).compareTo(BETWEEN_SWEEPS) < 0 ? TICK : TICK.multipliedBy(ticks);
+  }
+
+  private void repeat(Runnable task, Duration delay, Supplier<Duration> pause) {
     Runnable once =
         () -> {
           Duration next = PAUSE_AFTER_FAILURE;
           try {
             head.watch(task);
-            next = TICK;
+            next = pause.get();
           } catch (CancellationException e) {
             LOG.debug("compaction stopped, for a removal or since the store is closing", e);
             next = TICK;
           } catch (RuntimeException | Error e) {
             LOG.warn("background work in {} failed, and will be tried again", folder, e);
           }
-          repeat(task, next);
+          repeat(task, next, pause);
         };
     synchronized (threads) {
       if (!closing) {

@@ -32,3 +32,29 @@ Gathering longer only while queries wait for cores was considered. Under steady 
 A new network waited for a warm-up that protects queries which are waiting, though none can be. With 16 nodes on 8 cores, in the same runs, the first `up` took 22.4 to 28.0 s at 669f24e8. It took 14.7 to 17.9 s once new nodes served while they warmed.
 
 The warm-ups still took cores from the nodes that started later. So an `up` that creates its network now skips them. The price is a slower first query.
+
+## Counting instead of timing
+
+At full size the timer of 15 ms gave a p50 of 116 ms and a p99 of 234, on 12.4 cores. That leaves out [three scans](regular-scans.md) which happened to run then. Sites had 11.4 of them: Ratis's threads 4.1, HTTP 1.5, the batcher and reports 1.3, taking appends 1.0, sockets 1.0, compilers 0.7, collectors 0.6, and timers and the store 1.0.
+
+We had meant to remove hand-offs next. A profile with the kernel's frames showed that this was a wrong guess. Switching threads was 14% of the sites' time, and syncs 7%. The rest was ordinary code running from cold caches, with no method over 1%. Skipping Ratis's client thread would have saved about 1%, and would have let an interrupted proposer close the log, so it was not done.
+
+That left the number of entries. A timer makes every write at a quiet site wait for company that seldom comes. For random arrivals the better rule counts. With a mean gap *g*, batches of *n* + 1 cost each write *g*/2 more than batches of *n*, and save each 1/(*n*(*n* + 1)) of an entry. So a batch waits while *n*(*n* + 1)*g*/2 is less than what an entry is worth.
+`experiments/cost-of-a-write/gathering.py` simulates the full size's 60 sites:
+
+| Rule at the sites | Entries a second | Wait in ms: mean, p50, p99 |
+| --- | --- | --- |
+| A timer of 15 ms, as it was | 692 | 13, 15, 15 |
+| A timer of 40 | 499 | 30, 40, 40 |
+| An entry is worth 60 ms | 649 | 10, 0, 60 |
+| **Worth 90** | 553 | 17, 0, 90 |
+| Worth 200, and nobody waits over 100 | 403 | 37, 27, 100 |
+
+The ledger goes from 147 entries a second to 104, with the same median. The price is in the tail: a few writes wait the whole 90 ms.
+
+The gap counts only arrivals that come while another caller is being served, and only such time (`Company`). For random arrivals that is the true gap. With the plain rate, a client in a loop beside a slow feed would wait 90 ms for its own next write.
+
+Not built:
+
+- **Feeding the third replica only with each heartbeat.** By the profile it would save an eighth. But a query at that replica would wait, and writes would have two copies for longer.
+- **A log of our own, on one thread.** Only that could come near 4 cores. It would replace the consensus library.

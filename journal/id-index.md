@@ -57,8 +57,22 @@ no format changed, and no outcome depends on it. Loads under way are put in it t
 
 The locators for those 120 million rows were in use about 2 s after opening. The segments here are an eighth of full size.
 
-## As built
+## Exact locators
 
-Each segment has an index of its ids, which stays on disk if it has over 262,144 rows. Large segments are also put in groups of up to 63 behind a **locator**, a table in memory that names the segments which
-may have an id. So an id costs one probe a group, and a lookup in each small segment. Locators are built in the background,
-and again after each start. Until then writes ask every segment, with the same outcomes.
+**Problem.** A load into a site of 600 million events still took up to six times as long as into an empty one. We had blamed the locators' false hits, and timed only the last check of a load. Growing one site with `experiments/one-machine/large_site.py` showed a larger cause.
+
+Once a site has a named source, each event of a load is also looked up as it arrives. Each load had left a small last segment, which no locator covered and no compaction joined, since its neighbours were full. At 280 million events there were 57 of them, and asking each was 85% of the replica's CPU.
+
+False hits were the second cause, and the one that reads the disk. The rates below are worked out for 600 million rows.
+
+| Locator | Bits a key in memory | New ids that cost a read |
+| --- | --- | --- |
+| Hashed, with 10 bits of the key (as of 4d3600a4) | 20, and up to 40 while loading | 3.5% |
+| Exact on the 36 bits that segments stored | 17 | 0.9% |
+| **Exact on 39 bits** | 20 | 0.11% |
+
+Further bits could have come from hashing every id at each start, for some 40 core-seconds a billion rows. We store them, which makes a segment 2% larger on disk. With 40, a key and its row would need a long's sign. Segments of earlier releases keep 36 bits until a compaction rewrites them, and have groups of their own.
+
+A table that takes new keys wastes about eight bits on free room and on probing. So a locator is now sorted and immutable, in the coding of Elias and Fano. Every new segment gets one, however small. Groups merge like the digits of a binary counter, up to half of the store or 537 million rows. A site of 750 million in 410 segments had seven.
+
+[A large site](a-large-site.md) has the loads that were then timed. What still grows is two or three cache misses an id for each group. Fetching those for a batch of ids at once is the next step.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -94,6 +96,44 @@ class EventStreamTest {
   void writersKeepTheirOwnTablesAndDefaultsAcrossEachOthersBlocks() throws IOException {
     assertThat(HashMultiset.create(EventStream.decode(ofTwoWriters(5000))))
         .isEqualTo(HashMultiset.create(Iterables.concat(Collections.nCopies(10_000, EXAMPLE))));
+  }
+
+  @Test
+  void decodingOnSeveralThreadsGivesTheSameEventsAndTheSameRefusal() throws IOException {
+    byte[] whole = ofTwoWriters(20_000);
+    byte[] flipped = whole.clone();
+    flipped[whole.length / 2] ^= 1;
+    var bad = new ByteArrayOutputStream();
+    var first = EventStreamWriter.ofDataSet(bad);
+    List<EventSink> writers = List.of(first, first.addWriter(), first.addWriter());
+    for (int i = 0; i < 60_000; i++) {
+      writers
+          .get(i % 3)
+          .write(
+              new Event(
+                  i == 40_000 ? "" : "e" + i, 1, false, "p" + i / 90, "K" + i % 50, i, 1, ""));
+    }
+    first.finish();
+    try (var threads = Executors.newFixedThreadPool(3)) {
+      for (byte[] stream :
+          List.of(whole, flipped, Arrays.copyOf(whole, whole.length / 2), bad.toByteArray())) {
+        List<Object> read =
+            readToTheEnd(new EventStreamReader(new ByteArrayInputStream(stream), threads, 5));
+        assertThat(read)
+            .isEqualTo(readToTheEnd(new EventStreamReader(new ByteArrayInputStream(stream))));
+        assertThat(read.getLast() instanceof Event).isEqualTo(Arrays.equals(stream, whole));
+      }
+    }
+  }
+
+  private static List<Object> readToTheEnd(EventSource events) throws IOException {
+    List<Object> read = new ArrayList<>();
+    try {
+      events.transferTo(read::add);
+    } catch (Refusal refusal) {
+      read.add(refusal.getMessage());
+    }
+    return read;
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.halvern.model.Background;
 import org.halvern.model.Event;
 import org.halvern.model.HeapShare;
@@ -30,7 +31,9 @@ import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.ids.IdJoin;
+import org.halvern.storage.segment.RowBuffer;
 import org.halvern.storage.segment.Segment;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -47,9 +50,12 @@ public final class BulkWriter implements AutoCloseable {
   private static final int WRITERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
 
-  /** Their rows lie off the heap, but a large heap shows that the machine has room for them. */
-  private static final int PIECES_AT_ONCE =
-      Math.clamp(HeapShare.WHOLE.bytes() >> 30, WRITERS + 1, 8);
+  private static final int MOST_PIECES_AT_ONCE = 8;
+
+  /**
+   * A chunk that is being written takes about as much memory as so many times its stored events.
+   */
+  private static final int STORED_SIZES_PER_CHUNK = 8;
 
   private final Path folder;
   private final PatientNumbers numbers;
@@ -72,6 +78,7 @@ public final class BulkWriter implements AutoCloseable {
   private final AtomicLong plainEvents = new AtomicLong();
   private LongConsumer room = _ -> {};
   private BulkChunk open;
+  private volatile boolean isVaried;
 
   public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {
     StoreFiles.createFolder(folder);
@@ -94,7 +101,7 @@ public final class BulkWriter implements AutoCloseable {
   /** Throws a {@link Refusal} if the stream so far turns out to contradict itself. */
   public void add(Event event) {
     if (open.shouldEndBefore(event)) {
-      int writers = writers();
+      int writers = isPlain(open) ? WRITERS : 1;
       full.add(open);
       writeFull();
       while (writing.size() > writers) {
@@ -115,27 +122,29 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Adds pieces that are alike in their variety, several at once and in no set order. */
   public void addAll(List<Piece> pieces) {
-    if (pieces.size() < 2 || writers() == 1) {
+    if (pieces.size() < 2 || !chunks.stream().allMatch(BulkWriter::isPlain)) {
       pieces.forEach(piece -> piece.forEach(this::add));
       return;
     }
     full.add(open);
     full.removeIf(BulkChunk::isEmpty);
+    open = newChunk();
     writeFull();
-    writing.forEach(BulkWriter::await);
-    writing.clear();
-    while (chunks.size() < PIECES_AT_ONCE) {
-      newChunk();
+    Queue<CompletableFuture<BulkChunk>> free = new ConcurrentLinkedQueue<>();
+    for (int count = piecesAtOnce(); count > writing.size(); count--) {
+      free.add(CompletableFuture.completedFuture(newChunk()));
     }
+    free.addAll(writing);
     Queue<Piece> left = new ConcurrentLinkedQueue<>(pieces);
     Background.current()
         .forEach(
             "write-load",
-            chunks.size(),
-            place -> {
+            free.size(),
+            _ -> {
               try {
+                BulkChunk chunk = await(free.remove());
                 for (Piece piece = left.poll(); piece != null; piece = left.poll()) {
-                  write(piece, chunks.get(place));
+                  write(piece, chunk);
                 }
               } finally {
                 left.clear(); // After a failure, the others need not go on.
@@ -167,17 +176,39 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
-  /** Adds the event, unless that would write a segment and so have its patients numbered. */
-  public boolean addInMemory(Event event) {
-    if (open.shouldEndBefore(event)) {
-      if (full.size() + 1 >= writers()) {
-        return false;
+  /**
+   * A collector takes events until it would have to write a segment, and so have its patients
+   * numbered. Each may be used on a thread of its own, but only before any other method.
+   */
+  public Predicate<Event> newCollector() {
+    return new Predicate<>() {
+      private @Nullable BulkChunk chunk;
+
+      @Override
+      public boolean test(Event event) {
+        if (chunk == null || chunk.shouldEndBefore(event)) {
+          chunk = claimChunk();
+        }
+        if (chunk == null) {
+          return false;
+        }
+        chunk.add(event);
+        if (!isVaried && !isPlain(chunk)) {
+          isVaried = true;
+        }
+        return true;
       }
-      full.add(open);
-      open = newChunk();
+    };
+  }
+
+  private @Nullable BulkChunk claimChunk() {
+    synchronized (chunks) {
+      if (full.size() >= (isVaried ? 1 : WRITERS)) {
+        return null;
+      }
+      full.add(newChunk());
+      return chunks.getLast();
     }
-    open.add(event);
-    return true;
   }
 
   /** Lists an id for the load's {@link Removal}, which comes before the load's own events. */
@@ -204,8 +235,23 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   /** Varied details or codes fill the heap, which has room for two such chunks. */
-  private int writers() {
-    return open.heapBytes() > HeapShare.PLAIN_CHUNK.bytes() ? 1 : WRITERS;
+  private static boolean isPlain(BulkChunk chunk) {
+    return chunk.heapBytes() <= HeapShare.PLAIN_CHUNK.bytes();
+  }
+
+  /**
+   * More than usual only while a quarter of the heap, and half of the free memory, would hold them.
+   */
+  private int piecesAtOnce() {
+    MemoryLimit limit = MemoryLimit.ofThisMachine();
+    int count = WRITERS + 1;
+    while (count < MOST_PIECES_AT_ONCE
+        && (count + 1) * RowBuffer.MAX_DICTIONARY_BYTES <= limit.heapBytes() / 4
+        && limit.machineHasRoom(
+            2L * (count + 1) * STORED_SIZES_PER_CHUNK * options.segmentRows())) {
+      count++;
+    }
+    return count;
   }
 
   private BulkChunk newChunk() {

@@ -57,7 +57,8 @@ class PiecesTest {
                 .toArray();
     try (var writer = new BulkWriter(files, numbers, OPTIONS)) {
       int early = 0;
-      while (writer.addInMemory(sent.get(early))) {
+      var collector = writer.newCollector();
+      while (collector.test(sent.get(early))) {
         early++;
       }
       writer.addAll(

@@ -19,6 +19,7 @@ import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.model.Background;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
@@ -28,6 +29,7 @@ import org.halvern.node.http.RequestBody;
 import org.halvern.node.work.LongJobs;
 import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.Source;
+import org.halvern.site.source.Difference;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.state.Sources;
 import org.halvern.site.write.BulkLoader;
@@ -167,9 +169,11 @@ final class LoadRoutes {
             LoadOrder.MEDIA_TYPE,
             body -> {
               LoadOrder order = LoadOrder.read(body);
-              EventSource sent = new EventStreamReader(body);
-              boolean isFile = order.kind() == LoadOrder.Kind.EVENTS;
-              return loader.load(site, change, order, isFile ? ofFile(sent) : sent, extent);
+              try (var decoders = Background.current().pool("decode-load", Difference.LANES)) {
+                EventSource sent = new EventStreamReader(body, decoders, 3 * Difference.LANES - 2);
+                boolean isFile = order.kind() == LoadOrder.Kind.EVENTS;
+                return loader.load(site, change, order, isFile ? ofFile(sent) : sent, extent);
+              }
             });
     Json.send(request, outcome.pending() == null ? 200 : 202, outcome);
   }

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventSource;
@@ -29,6 +30,7 @@ import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Background;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
@@ -50,6 +52,16 @@ public final class Difference implements Closeable {
 
   private static final int CACHED_EVENTS = 512;
 
+  /**
+   * Threads for each costly step of taking a data set. Each holds a stream's tables or a segment's
+   * dictionaries, of up to 100 MB.
+   */
+  public static final int LANES =
+      Math.clamp(
+          Math.min(HeapShare.WHOLE.bytes() >> 29, Runtime.getRuntime().availableProcessors() / 2),
+          1,
+          4);
+
   /** A load's events, and then null. */
   @FunctionalInterface
   public interface Events {
@@ -65,7 +77,7 @@ public final class Difference implements Closeable {
   private final LoadRequest request;
 
   private final Path folder;
-  private final Predicate<Event> early;
+
   private final LongConsumer holds;
   private final NewEvents added;
   private final Spool removed;
@@ -87,27 +99,26 @@ public final class Difference implements Closeable {
   private List<String> visitRemarks = List.of();
   private boolean addsVisits;
   private boolean revisesCorrections;
-  private boolean keepsAdded;
 
   /**
    * @param folder where the events are kept, in nameless files
-   * @param early is offered the new events as they are found. From the first that it declines, they
-   *     are kept
+   * @param collectors each is offered some of the new events as they are found. From the first that
+   *     it declines, those are kept
    * @param holds is told the heap that the findings take, as they grow. It may refuse
    */
   public Difference(
       LoadRequest request,
       Path folder,
       StoreOptions options,
-      Predicate<Event> early,
+      Supplier<Predicate<Event>> collectors,
       LongConsumer holds)
       throws IOException {
 
     this.holds = holds;
-    this.early = early;
+
     this.folder = folder;
     this.request = request;
-    added = new NewEvents(folder, options);
+    added = new NewEvents(folder, options, collectors, request.isDataSet() ? LANES : 1);
     removed = new Spool(folder);
   }
 
@@ -222,7 +233,7 @@ public final class Difference implements Closeable {
   }
 
   /** The new events that were kept, a segment's worth in each. */
-  public List<Spool> added() {
+  public List<List<Spool>> added() {
     return added.pieces();
   }
 
@@ -258,10 +269,10 @@ public final class Difference implements Closeable {
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
       throws IOException {
-    // With no look-ups one core compares all, and few events need be on their way.
+    // With no look-ups a core or two compare all, and few events need be on their way.
     boolean isQuick =
         shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy();
-    int workers = isQuick ? 1 : Pipeline.WORKERS;
+    int workers = isQuick ? Math.ceilDiv(LANES, 2) : Pipeline.WORKERS;
     int size = isQuick ? CACHED_EVENTS : BATCH_EVENTS;
     try (var pipeline =
         new Pipeline<BatchComparison>(
@@ -364,10 +375,7 @@ public final class Difference implements Closeable {
   }
 
   private void add(Event event) {
-    keepsAdded = keepsAdded || !early.test(event);
-    if (keepsAdded) {
-      write(added, event);
-    }
+    write(added, event);
     addedCount++;
     addsVisits |= request.isDataSet() && !event.details().visit().isEmpty();
     boolean isNoEvent =

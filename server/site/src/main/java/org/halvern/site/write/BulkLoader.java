@@ -269,7 +269,7 @@ public final class BulkLoader {
               BulkWriter bulk = newWriter(folder);
               var difference =
                   new Difference(
-                      request, folder, options, bulk::addInMemory, inTurn::holdFindings)) {
+                      request, folder, options, bulk::newCollector, inTurn::holdFindings)) {
             bulk.chargeTo(room::holdWritten);
             EventStore store = state.contents().store();
             difference.find(
@@ -471,7 +471,8 @@ public final class BulkLoader {
       difference.removed().transferTo(event -> bulk.remove(event.id()));
       List<BulkWriter.Piece> pieces =
           difference.added().stream()
-              .<BulkWriter.Piece>map(piece -> action -> drain(piece, steps, action))
+              .<BulkWriter.Piece>map(
+                  piece -> action -> piece.forEach(part -> drain(part, steps, action)))
               .toList();
       if (request.order().kind() == LoadOrder.Kind.EVENTS) {
         // A file may be sorted by anything, so its later pieces may take far more heap.

@@ -46,7 +46,7 @@ final class OldMemosTest {
     try (EventStore store =
             EventStore.create(folder.resolve("store"), new StoreOptions(16, 256, 1 << 20, false));
         var difference =
-            new Difference(request, folder, StoreOptions.defaults(), _ -> false, _ -> {})) {
+            new Difference(request, folder, StoreOptions.defaults(), () -> _ -> false, _ -> {})) {
       var _ =
           store.apply(
               1,

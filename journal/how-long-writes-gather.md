@@ -33,6 +33,9 @@ A new network waited for a warm-up that protects queries which are waiting, thou
 
 The warm-ups still took cores from the nodes that started later. So an `up` that creates its network now skips them. The price is a slower first query.
 
+It then took 14.6, 14.1 and 13.4 s, beside 28.1, 25.2 and 25.7 for 0.3.0. Compilers are 60% of a node's start. A sixth of that goes to matching our options against every method in their queue, again for each task.
+Without replaying the cache's profiles it took 12.3, 10.9 and 11.0 s. We left the replay on, since the optimizing compiler was then a fifth busier a minute later, and [first queries are slower](per-process-overheads.md).
+
 ## Counting instead of timing
 
 At full size the timer of 15 ms gave a p50 of 116 ms and a p99 of 234, on 12.4 cores. That leaves out [three scans](regular-scans.md) which happened to run then. Sites had 11.4 of them: Ratis's threads 4.1, HTTP 1.5, the batcher and reports 1.3, taking appends 1.0, sockets 1.0, compilers 0.7, collectors 0.6, and timers and the store 1.0.
@@ -47,10 +50,21 @@ That left the number of entries. A timer makes every write at a quiet site wait 
 | A timer of 15 ms, as it was | 692 | 13, 15, 15 |
 | A timer of 40 | 499 | 30, 40, 40 |
 | An entry is worth 60 ms | 649 | 10, 0, 60 |
-| **Worth 90** | 553 | 17, 0, 90 |
+| Worth 90 | 553 | 17, 0, 90 |
+| **Worth 150, and nobody waits over 75** | 472 | 27, 18, 75 |
 | Worth 200, and nobody waits over 100 | 403 | 37, 27, 100 |
 
-The ledger goes from 147 entries a second to 104, with the same median. The price is in the tail: a few writes wait the whole 90 ms.
+The ledger goes from 147 entries a second to 96, with about the same median. So a third of the entries go and the median stays. **The price is in the mean and the tail:** some writes wait the whole 75 ms.
+
+The rig above then ran three settings side by side, three times, for 15 s each. Its four sites are all about as busy, and its ledger is quiet. The chosen setting was not among them.
+
+| | p50, ms | p99 | Sites without compilers, ms a second | Their wake-ups a second |
+| --- | --- | --- | --- | --- |
+| 0.3.0: a timer of 90 | not printed; 182 to 185 above | 220, 217, 216 | 445, 475, 426 | 4,000 |
+| Worth 90, at most 90 | 117, 112, 113 | 216, 213, 212 | 554, 602, 498 | 4,950 |
+| Worth 150, at most 150 | 113, 115, 110 | 256, 263, 252 | 516, 511, 466 | 4,500 |
+
+A higher worth cost no median, and a higher limit only tail. That is why the limit became half of the worth.
 
 The gap counts only arrivals that come while another caller is being served, and only such time (`Company`). For random arrivals that is the true gap. With the plain rate, a client in a loop beside a slow feed would wait 90 ms for its own next write.
 

@@ -56,5 +56,5 @@ for millis in 15, 40, 90:
 for millis, most in (60, 60), (90, 90), (100, 50), (150, 75), (200, 50), (200, 100), (300, 100):
     simulate(f"sites, worth {millis}, most {most}", SITES, by_count(millis / 1e3, most / 1e3))
 simulate("ledger, timer 5", LEDGER, by_timer(0.005, 500))
-for millis, most in (20, 10), (25, 25), (60, 30):
+for millis, most in (20, 10), (30, 15), (60, 30):
     simulate(f"ledger, worth {millis}, most {most}", LEDGER, by_count(millis / 1e3, most / 1e3))

@@ -3,9 +3,11 @@ package org.halvern.node.work;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -20,19 +22,33 @@ class BatcherTest {
 
   @Test
   void concurrentCallersShareBatchesAndGetTheirOwnResults() throws Exception {
+    var arrivals = new CountDownLatch(500);
     Batcher<Integer, Integer> batcher =
         new Batcher<>(
-            new Batcher.Limits(1, 50, 50, Duration.ofMillis(20), Batcher.UNLIMITED), this::negate);
+            new Batcher.Limits(1, 50, 50, Duration.ofMillis(20), Batcher.UNLIMITED),
+            items -> {
+              Uninterruptibles.awaitUninterruptibly(arrivals);
+              return negate(items);
+            });
 
     try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Integer>> results =
-          IntStream.range(0, 500).mapToObj(i -> callers.submit(() -> call(batcher, i))).toList();
+          IntStream.range(0, 500)
+              .mapToObj(
+                  i ->
+                      callers.submit(
+                          () -> {
+                            var result = batcher.submit(i, 1);
+                            arrivals.countDown();
+                            return result.get();
+                          }))
+              .toList();
       for (int i = 0; i < results.size(); i++) {
         assertThat(results.get(i).get()).isEqualTo(-i);
       }
     }
 
-    assertThat(batches).hasSizeLessThan(100).allMatch(batch -> batch.size() <= 50);
+    assertThat(batches).hasSizeLessThan(12).allMatch(batch -> batch.size() <= 50);
   }
 
   @Test

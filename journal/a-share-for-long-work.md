@@ -16,6 +16,19 @@ None but the last was built.
 
 The log may come to wait for a load that is still being prepared. From then on that work gives way no more (`Background.until`).
 
+## Measured
+
+`experiments/one-machine/disturbed` ran once at 48dd8d37: four sites with 100 million events on 8 cores, and 60,000 everyday queries an hour in the mix of forms. Answers were checked, and none was wrong.
+
+| In this order | Queries | p50, p90, p99 in ms |
+| --- | --- | --- |
+| Alone, a minute after the start | 667 | 30, 52, 146 |
+| During the first half of a load of 100 million rows | 1,667 | 35, 66, 275 |
+| After the load | 667 | 26, 42, 68 |
+| After an hour's share of writes and corrections, 0.2% of the events | 667 | 27, 43, 76 |
+
+**The aim of 1.5 times beside a load is missed:** the p99 was 1.9 or 4 times that without one. The cause is not known. Another measurement was writing 35 GB to the same disk meanwhile, and every query waits for a sync at the ledger. So repeat this on a disk of its own first. If the miss stays, try syncing a segment every few megabytes, and look at the collector's pauses.
+
 ## Not shown
 
-The everyday p99 beside a large load has not been measured, before or after. The first query after a quiet second still meets the work at full speed. The share is for each node, so many nodes on one machine add up. Building id locators, a gateway's census and vocabularies do not give way yet; `ArchitectureTest` lists them.
+The first query after a quiet second still meets the work at full speed. The share is for each node, so many nodes on one machine add up. A new segment's id locator, a gateway's census and vocabularies do not give way yet; `ArchitectureTest` lists them.

@@ -40,10 +40,20 @@ On 8 idle AMD EPYC cores, with 18.75 million rows of gzipped CSV, 500,000 concep
 
 Temporary files peaked at 1,805 MiB, for 677 MiB at the site and 634 of kept rows. A site with a heap of 5 GiB or more has since come to build up to eight pieces at once, which was not timed.
 
+## Lanes at the site
+
+At 49.7 million rows a load took 226 s, or 220,000 rows a second, and 1,190 CPU seconds. For its last 108 s only two to four of the 8 cores were busy. MEDS spent half of its time so, and Synthea over a third. One thread decoded the upload, and one collected or spooled it.
+
+- A stream's writers have tables of their own, so their blocks are now decoded at once, and handed on in order (`DecodingAhead`).
+- New events are dealt to up to four lanes, a patient's together (`NewEvents`). A lane opens for each half segment, since each may end in a partial one. 15.6 million events gave five segments, where one lane gives four.
+
+Two other designs lost on paper. Keeping one collector and spooling whatever it cannot take gains nothing at ten million rows, since a spooled piece is then built by one thread. Spooling the upload unread would number patients before the load is known to be sound.
+
+The sorted export of 10.5 million rows had the same digest with one lane and with four.
+
 ## What is left
 
-- **The roofline.** A row costs 26 µs, so 8 busy cores would give 310,000 a second. They are busy for two thirds of the time. One thread decodes an upload and one buffers it, and the site ends that about 25 s after the command. A stream's writers are independent, so they could be decoded apart.
+- **The roofline.** A row costs 26 µs, so 8 busy cores would give 310,000 a second.
 - **500,000 a second** needs 16 µs a row. The profile is flat, with no step over a tenth. It would take rows that never become objects between the file and the segment.
 - **Deltas.** One of 2% of the patients took 12 s and 42 CPU seconds, with a concept table of 236,000 rows. That is a tenth of the first load, and not a fiftieth. Much of it is compiling; each patient is also settled twice, and the site decodes each of their rows. Athena's whole tables add about 20 CPU seconds to any load.
-- **Full sites.** A locator's false hits still make a load read much of the index of ids. Those reads now run a segment to a thread, in the file's order, but their number grows with the site. Checking 10 million new ids took 0.2 s at an empty store, 2.3 s at one of 400 million rows, and 4.6 s with the page cache dropped. An earlier measurement of the old code gave 0.4, 4.9 and 13.9. A whole load into such a site was not timed.
 - **FHIR** is the slowest format, at 39 µs of the command a resource. A quarter of its samples are for keeping them.

@@ -60,3 +60,14 @@ Shares are of one site's or the gateway's samples, before and after.
 Three more changes shorten the wait and not the work. The answer was flushed to the socket after each of its 35 counts, which is Jackson's default. The notes' codes are now looked up while the sites work. A site's task had 8,192 patients, which is 25 ms for rows with ends, and now has an eighth of that.
 
 The guess at a query's cost grew with the root of its events. Periods cost about 2 µs for each patient who is read and 0.3 µs for each row, so the guess for a definition of all visits was 25 times too low. It is now linear for periods.
+
+## Results, and what is left
+
+On an otherwise idle machine with 211 million rows, we are [6.4, 8.3 and 8.9 times ahead](../docs/benchmarks.md#on-one-machine) at the median, at p90 and in CPU. The goal was 10.
+That is not all the gain of this work. The earlier 3.6, 2.6 and 3.0 were on a quarter of the rows, after a warm-up on only 30 definitions, and the old code was not timed at this size. The machine's cores also waited 350 s for their host during the one run with DuckDB, which used 2,080.
+
+- **The median is mostly fixed cost.** A light definition takes the gateway 25 ms of CPU. Two fifths of that is in its 256 ranges, each with a few patients, and no other step has a tenth.
+- **Compiling.** Four new sites compile for 250 ms a definition during their first 250, and still for 24 ms during the next 500. A node's own warm-up has no definition.
+- **Large sets are expanded on one thread**, which is much of the wait for the slowest tenth.
+- **Every replica that serves a part resolves the sets in all its segments.** That was a quarter of the largest of 60 sites.
+- **Definitions that enter at every visit** send every visit of the patients whom two sites know: 16 MB here for number 346.

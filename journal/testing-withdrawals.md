@@ -10,12 +10,14 @@ We found no fault in the ballots or in the last question. Every hole was in one 
 | --- | --- | --- | --- |
 | The ledger is rolled back, and the two sites that know are silent. The admin retires one, so the third is half of the rest. It also holds through a later rebuild, and for revoked tokens. | On a real cluster, a **complete** answer with `sites` listed the patient. | Each site that is retired or added in doubt raises the number of sites by which the half is worked out. | `ForgetfulSitesTest`, `WithdrawnPatientsTest` |
 | A site that was added meanwhile counted as confirmed, even if it had never run. | By reading. | The ledger keeps the sites that really vouched. | None of its own |
-| A site is restored from an older backup, or a replica is emptied, and the ledger is lost too. In a network of two, that site is half. | The author's list. | A replica that starts with no mark of the ledger is *fresh* until a ledger that is sure has shown it the same list as its own. Fresh replicas vouch for nothing, tokens included. | Both |
+| A site is restored from an older backup, or a replica is emptied, and the ledger is lost too. In a network of two, that site is half. | From the author's list. Our one try on a real cluster showed nothing, as the restored site was not answering yet. | A replica that starts with no mark of the ledger is *fresh* until a ledger that is sure has shown it the same list as its own. Fresh replicas vouch for nothing, tokens included. | Both |
 | A site goes back with the ledger to before the first ballot. The other site proves that entries are lost, and the ledger still answers, since it knows of no ballot. | By reading. | A site's testimony says whether it keeps withdrawals. | `ForgetfulSitesTest` |
 | The ledger forgets an undo. Its answer on an old snapshot misses every site, and its upper bound leaves the patient out. | On a real cluster, `maxCount` left out the patient whose withdrawal was undone. | No upper bound while a list in doubt hides anyone who could be shown again. | `GatewayTest`, `WithdrawnPatientsTest` |
 
 We did not have a rebuilt ledger wait for all sites, or for one more than half. In a network of three, one dead site would then stop every answer.
 Nor does a site's restart make it fresh, which would do the same after every power cut. Marking the versions unknown would have dropped the bound too, but also refused exports of old snapshots.
+
+The tests of the ledger in that table fail once their mends are taken out.
 
 Two cases stay, and the manual says to send the list again after them.
 
@@ -36,4 +38,29 @@ The author saw no secret that outlives the ledger. `secrets/cluster.secret` does
 **An erased patient's hash stays plain, and no key can help that.** A site must drop that patient's later writes, on every replica alike, and the loading command must purge its rows. Even if they asked the ledger, a site could write one event under a guessed pseudonym and see whether it is told to erase it.
 For hidden patients a slower probe of that kind remains: write such an event, and wait for a query with `coverage`. A site that shares a host with a ledger node can read the secret.
 
-RUNS
+## Under faults and load
+
+All runs were on a busy machine. Each seed of the history checker ran once, with `--withdrawals`, and passed.
+
+| Seed | Code | Faults | Acts acknowledged, and not | Answers checked |
+| --- | --- | --- | --- | --- |
+| 7101 | Before the mends | 20, with three losses of the ledger, a restore, and an added and a retired site | 91, 52 | 925 |
+| 7102 | After | 8, with two losses of the ledger, on two sites with TLS | 15, 19 | 265 |
+| 7103 | After | One loss of the ledger | 5, 3 | 26 |
+
+The checker never overlaps a loss of the ledger with a restore or a retirement, so it could find none of the holes above. The last run took 140 s, and CI's fault stage had 77 s to spare beside its longer chain. So it is not in CI.
+
+One more cluster had TLS, three sites of three replicas, and a feed that sent a withdrawn patient 162 times. Six clients raced hiding against undoing while the ledger's leader was killed. Then three patients were erased beside two loads with `--deal --replace` and corrected rows, while a replica and a ledger node were down.
+Two clients kept asking for counts, members, index dates, attrition, breakdowns, `bySite`, `coverage`, `newSince`, reports and exports, on new and pinned snapshots. All 1,514 answers equalled those from before the patients were written.
+
+**One bug stays open.** A delta that brought an erased patient stopped, since the site still had the hashes of that patient's corrected rows and the purged kept rows no longer had the rows. It saves nothing and says why. `ErasedKeptRowsTest` marks it.
+
+## The bytes
+
+We searched every file of that cluster for the pseudonyms, a code, a unit, a tag, a value and event ids, also inside Zstandard frames and the kept rows' zlib streams. Before the erasure 34 files had some.
+Two did once the erasure was confirmed, and again after further loads: the kept FHIR rows of a merged record, with its id and its link to the erased pseudonym. That link stays, since the site must be sent that pseudonym to drop the record's later resources.
+Segments pack ids and values into bits, so this search cannot see them there. That rests on `PurgeTest`.
+
+`WithdrawTest` failed once on a name in the ledger's table while a site was down. The ledger rightly keeps that site's names until it is back. Compression had hidden them, so that one look now passes over the tables.
+
+Of twelve ways of saving a list for `withdraw -f`, ten gave the same result, and the empty file was refused by name. The one under an ASCII locale broke our own script, and was not repeated.

@@ -12,6 +12,7 @@ import org.halvern.cli.Run;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,26 @@ final class ErasedKeptRowsTest {
     assertThat(kept("fhir")).contains("ofStays", "1933-").doesNotContain(secrets);
     assertThat(kept("fhir")).doesNotContain("ofLater");
     assertThat(run("query", "--members", "\"SNOMED:*\"").out()).startsWith("1 ").contains("stays");
+  }
+
+  @Test
+  @KnownBug("this load lacks their rows")
+  void anErasedPatientsCorrectionStopsNoDelta() throws IOException {
+    run("load", "--site", "a", "--source", "ward", conditions("1,8001,2020", "2,8002,2020"));
+    String row =
+        run("export", "--site", "a")
+            .out()
+            .lines()
+            .filter(line -> line.contains(",8001,LOCAL:5,"))
+            .findFirst()
+            .orElseThrow();
+    String correction =
+        "id,revision,patient,code,time\n%s,2,8001,LOCAL:5,2019-01-01\n"
+            .formatted(row.substring(0, row.indexOf(',')));
+    run("load", "--site", "a", Files.writeString(folder.resolve("fix.csv"), correction));
+    run("withdraw", "--erase", "8001");
+
+    run("load", "--site", "a", "--source", "ward", "--add", conditions("3,8001,2021"));
   }
 
   /** Each row is a key, a person and a year. */

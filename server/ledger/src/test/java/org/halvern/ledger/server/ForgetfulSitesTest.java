@@ -20,6 +20,7 @@ import org.halvern.ledger.Snapshots;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.ReadWithdrawals;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,23 +72,7 @@ class ForgetfulSitesTest {
   @Test
   void aSiteThatWentBackWithTheLedgerDoesNotOutvoteOneThatKeepsWithdrawals() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
-      List<String> machine = Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY, "b-1")).toList();
-      machine.forEach(cluster::stop);
-      Map<String, Map<Path, byte[]>> disks = new HashMap<>();
-      for (String node : machine) {
-        disks.put(node, Disks.read(cluster.dataDir(node)));
-        cluster.restart(node);
-      }
-      await(() -> missingSites(cluster).toString().equals("{}"));
-      cluster.site("a").write();
-      cluster.client("a-1").witnessWithdrawals(() -> 1, () -> true, () -> true);
-      cluster.isolate("a-1");
-      machine.forEach(cluster::stop);
-      for (String node : machine) {
-        Disks.rollBack(cluster.dataDir(node), disks.get(node));
-        cluster.restart(node);
-      }
-      await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
+      rollBackAllButTheSilentKeeper(cluster);
 
       cluster.heal();
       await(() -> missingSites(cluster).path("a").asText().equals("forgotten"));
@@ -98,6 +83,37 @@ class ForgetfulSitesTest {
       assertThatThrownBy(() -> Access.check(cluster.node("a-1").self(), readPlain))
           .hasMessageContaining("may not");
     }
+  }
+
+  @Test
+  @KnownBug("no site is asked before the keeper is heard")
+  void aSiteThatWentBackWithTheLedgerDoesNotVouchForIt() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      rollBackAllButTheSilentKeeper(cluster);
+
+      assertThat(isInDoubt(cluster)).as("no site is asked before the keeper is heard").isTrue();
+    }
+  }
+
+  /** Only site a still knows of a withdrawal, and it is cut off. */
+  private static void rollBackAllButTheSilentKeeper(LedgerCluster cluster) throws IOException {
+    List<String> machine = Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY, "b-1")).toList();
+    machine.forEach(cluster::stop);
+    Map<String, Map<Path, byte[]>> disks = new HashMap<>();
+    for (String node : machine) {
+      disks.put(node, Disks.read(cluster.dataDir(node)));
+      cluster.restart(node);
+    }
+    await(() -> missingSites(cluster).toString().equals("{}"));
+    cluster.site("a").write();
+    cluster.client("a-1").witnessWithdrawals(() -> 1, () -> true, () -> true);
+    cluster.isolate("a-1");
+    machine.forEach(cluster::stop);
+    for (String node : machine) {
+      Disks.rollBack(cluster.dataDir(node), disks.get(node));
+      cluster.restart(node);
+    }
+    await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
   }
 
   /** Site a stays silent. */

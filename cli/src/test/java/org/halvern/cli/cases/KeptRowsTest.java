@@ -214,6 +214,16 @@ final class KeptRowsTest {
   }
 
   @Test
+  void aWholeLoadStopsWhileOtherSitesKeepTheirSharesOfAnUnloadedSource() throws IOException {
+    Path whole =
+        sites.omop(Stream.iterate(0, i -> i < 20, i -> i + 1).map(i -> i + ",p1," + i).toList());
+    deal(whole).succeeded();
+    sites.run("unload", "--site", "a", "--source", source).succeeded();
+
+    assertThat(load(whole).expect(2).err()).contains("was dealt");
+  }
+
+  @Test
   void oneSiteDoesNotTakeADealtSourceOverUnasked() throws IOException {
     Path whole =
         sites.omop(Stream.iterate(0, i -> i < 20, i -> i + 1).map(i -> i + ",p1," + i).toList());

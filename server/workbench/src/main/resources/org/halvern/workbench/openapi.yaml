@@ -654,6 +654,7 @@ paths:
                         shortened: {type: boolean}
                         snapshot: {type: string}
                         options: {$ref: "#/components/schemas/Texts"}
+                        sites: {type: array, items: {type: string}, description: Those that a query chose. Only the ledger gives them.}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit/{number}:
     get:

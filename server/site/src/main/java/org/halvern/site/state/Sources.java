@@ -207,6 +207,7 @@ public final class Sources {
             .setRemovedAt(stamp)
             .setEmptiedAt(stamp)
             .setIds(keepsIds ? before.getIds() : PatientIdsChoice.PATIENT_IDS_UNSAID)
+            .setIsShare(before.getIsShare()) // The other sites may still have theirs.
             .addAllFormerNames(before.getFormerNamesList());
     // A replica that is behind still needs the last erasure that was logged, but none before it.
     long logged = lastEmptiedBy(before, emptiedThrough);

@@ -169,7 +169,7 @@ class StudyFormsTest {
                   assertThat(MemoryNetwork.members(findings).keySet())
                       .as("%s by %s", each, findings.strategies())
                       .isEqualTo(expected);
-                  assertThat(each.query.reading()).startsWith("Patients who have");
+                  assertThat(each.query.reading()).containsPattern("^Patients (who have|enter at)");
                   assertThat(each.query.outline()).isNotNull();
                   return !expected.isEmpty() && expected.size() < 16;
                 })

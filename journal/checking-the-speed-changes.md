@@ -45,7 +45,7 @@ One risk is left, to time alone: grouping ids may give way to queries while it h
 
 ## Changed tests
 
-The changes for withdrawals were judged apart.
+These verdicts reach to e0ea7c46. The changes for withdrawals were judged apart.
 
 | Change | Verdict |
 | --- | --- |
@@ -55,7 +55,7 @@ The changes for withdrawals were judged apart.
 | `FullLeadersTest` left `FailureTest`, and runs alone. | The same body and 5 s. It loses only the chance load of its neighbours. |
 | `ColumnsTest`, `ArchitectureTest`, `SummariesTest`, `IdGroupsTest`'s false hits | Stricter. |
 | `work.txt` | The same tolerance. Everyday counts and indexes send 4% more bytes, two adversarial rows 0.3% more, and all else fell or stayed. |
-| `StudyFormsTest`, `RandomReportsTest`, `StudyGenerator` | Earlier seeds draw what they drew. The one new filter drops only queries with `TODAY`. |
+| `StudyFormsTest`, `RandomReportsTest`, `StudyGenerator` | Earlier seeds draw what they drew. The one new filter drops only queries with `TODAY`. A reading may now also begin "Patients enter at", whose words `readings.txt` pins. |
 | `BatcherTest` holds its first batch until all callers have come. | Stricter on sharing: under 12 batches, not 100. It does not show that a batch waits for company. |
 | `GeneratorsTest` exempts `Unit.OtherThan`. | As strict: that kind is new, and every earlier one is still demanded. |
 | The browser withholds early counts, except in the three tests of them. | As strict for what those tests covered. No browser test has an early count during an outage. |

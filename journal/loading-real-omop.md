@@ -47,6 +47,16 @@ At 49.7 million rows a load took 226 s, or 220,000 rows a second, and 1,190 CPU 
 - A stream's writers have tables of their own, so their blocks are now decoded at once, and handed on in order (`DecodingAhead`).
 - New events are dealt to up to four lanes, a patient's together (`NewEvents`). A lane opens for each half segment, since each may end in a partial one. 15.6 million events gave five segments, where one lane gives four.
 
+Four loads ran side by side, once before and once after. The second machine was slower: the commands, which had hardly changed, took 4 to 14% more CPU.
+
+| Seconds (the nodes' CPU seconds) | OMOP, 49.7 million | MEDS, 10.1 million | Synthea | FHIR |
+| --- | --- | --- | --- | --- |
+| Before | 226 (449) | 63 (127) | 45 (81) | 84 (79) |
+| After | 191 (516) | 60 (156) | 48 (103) | 92 (89) |
+
+The large load now keeps all cores busy to its end. **At ten million rows no gain is shown,** where we had expected a quarter, and the site takes about a tenth more CPU.
+A delta for 2% of the large load's patients then took 27.5 s, which is 14% of it. The site had 78 of its 138 CPU seconds, and was not profiled at that size.
+
 Two other designs lost on paper. Keeping one collector and spooling whatever it cannot take gains nothing at ten million rows, since a spooled piece is then built by one thread. Spooling the upload unread would number patients before the load is known to be sound.
 
 The sorted export of 10.5 million rows had the same digest with one lane and with four.

@@ -52,7 +52,10 @@ final class WithdrawTest {
     assertThat(CLUSTER.run("withdraw", "--erase", ERASED).expect(ExitCode.INCOMPLETE).out())
         .contains("Not confirmed by c,");
     // The ledger's tables keep the names of c until it is back. Compression mostly hides that.
- assertThat(holdersButTotals()).filteredOn(file -> !file.toString().endsWith(".sst")).isNotEmpty().allMatch(file -> file.startsWith(folderOf("c-1")));
+    assertThat(holdersButTotals())
+        .filteredOn(file -> !file.toString().endsWith(".sst"))
+        .isNotEmpty()
+        .allMatch(file -> file.startsWith(folderOf("c-1")));
     assertThat(((Answer.Incomplete) ask(pinned)).certainMembers()).containsExactly("stays");
 
     // Only the site that was told nothing meets the new ledger.

@@ -58,8 +58,9 @@ class CodeSpellingTest {
     "gastrointestinal bleeding, SNOMED:1, gastrointestinal",
     "haemorrhage, SNOMED:1, hemorrhage",
     "celcoxib 200, RXNORM:5, celecoxib 200",
-    "LOINC:1742–6, LOINC:1742-6, loinc:1742-6",
-    "LOINC:1742-7, '', ''",
+    "LOINC:1742–6, LOINC:1742-6, LOINC:1742-6",
+    "LOINC:1742-7, LOINC:1742-6, LOINC:1742-6",
+    "LOINC:9853-7, '', ''",
     "pain of zebra, '', ''",
   })
   void aSearchMatchesStemsAndThenNearMisses(String words, String codes, String respelt)

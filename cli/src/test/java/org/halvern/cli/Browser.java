@@ -3,6 +3,7 @@ package org.halvern.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.halvern.node.Deadline;
+import org.halvern.node.LoopbackLayout;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -54,8 +56,17 @@ final class Browser implements AutoCloseable {
     }
     var service =
         new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.orElseThrow().toFile());
-    driver = new ChromeDriver(service.build(), options);
+    driver = new ChromeDriver(service.usingPort(sparePort()).build(), options);
     withholdEarlyCounts();
+  }
+
+  /** The driver's own choice may be the port of another test's node that has yet to start. */
+  private static int sparePort() {
+    try {
+      return LoopbackLayout.plan(List.of("a"), 1, 1, 1).nodes().getFirst().httpPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Whether one comes turns on the machine's load, so only a "late" {@link #intercept} has any. */

@@ -3,6 +3,7 @@ package org.halvern.cli.admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.halvern.cli.cluster.NodeReport;
 import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
+import org.halvern.node.Deadline;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,6 +22,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Shows every node, what is wrong, and what to do about it.")
 public final class StatusCommand extends HalvernCommand {
+  /** A node that serves again shows its last failed step until it has taken the next. */
+  private static final Duration PROBLEMS_LINGER = Duration.ofSeconds(2);
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--json", description = "Prints JSON.")
@@ -37,8 +42,19 @@ public final class StatusCommand extends HalvernCommand {
   public Integer call() throws IOException, InterruptedException {
     try (Inspector inspector = cluster.inspector()) {
       Duration limit = Duration.ofSeconds(waitSeconds == null ? 0 : waitSeconds);
+      Deadline end = Deadline.after(limit);
       ClusterHealth health =
           inspector.await(inspector.config().nodes(), ClusterHealth::isWell, limit);
+      if (health.isWell() && !health.problems().isEmpty() && !end.passed()) {
+        health =
+            inspector.await(
+                inspector.config().nodes(),
+                now -> now.isWell() && now.problems().isEmpty(),
+                Comparators.min(PROBLEMS_LINGER, end.left()));
+        if (!health.isWell()) {
+          health = inspector.await(inspector.config().nodes(), ClusterHealth::isWell, end.left());
+        }
+      }
       if (json) {
         out().println(toJson(inspector, health).toPrettyString());
       } else {

@@ -23,7 +23,8 @@ The row itself stays on disk until its snapshots expire, so the site now reads t
 The first fix covered only retractions after the erasure, on the guess that a correction resembles its row. The dealt history below had two that changed the patient, and their rows came back. It also spared new names and FHIR that stop, and tests showed a row returning in each.
 
 **The vocabulary.** Keeping all six million concepts would cost each first load more than a small data set's rows do. The folder now keeps a bitmap of the listed ids, which is enough to know that a load lacks one. For the hierarchy it first kept only that there was one, so a delta with a partial `concept_ancestor` still lost admissions.
-Keeping its rows about visits would make every first load read 75 million rows that most never need. The folder keeps each hierarchy's size and a digest instead. A load that lacks an earlier one stops at a visit concept that is new or classed otherwise, unless its own hierarchy is larger and classes the concept, as a newer vocabulary does.
+Keeping its rows about visits would make every first load read 75 million rows that most never need. The folder keeps each hierarchy's digest instead. A load that lacks an earlier one stops at a visit concept that is new or classed otherwise.
+We first let it pass if its own hierarchy was larger and classed the concept, as a newer vocabulary does. Size proves nothing: a larger extract that had a stay only under the emergency room lost the admission, with exit 0. Now a load that had to read its hierarchy keeps all of that table's visit concepts, and a later one passes only if it gives its visits every kind that they did. After a hierarchy that was never read, it stops.
 
 **A dealt source** was first known only by the command's folder, so one site's `--replace` from another folder still doubled rows. The site now records it, and the command's check is gone.
 Earlier releases recorded only that the ids are the network's, so at first every such source stopped once. That made an ordinary upgrade need `--yes`. It now stops only if the load does not repeat `--ids network`, which a dealt load never needed. Asking the other sites would not settle it, since most call their own source `omop` too.

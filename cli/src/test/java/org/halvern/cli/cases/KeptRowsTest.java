@@ -195,6 +195,7 @@ final class KeptRowsTest {
             visits(stay, "9201,60"),
             visits(stay, "9203,50"),
             visits(stay, "9201,60", "9203,60"),
+            visits(stay, "9203,50", "9201,60", "9201,61"),
             visits(stay, "9201,60", "9201,61", "9201,62"))) {
       assertThat(load(delta, "--add").expect(2).err()).contains("table concept_ancestor", "[50]");
     }
@@ -203,6 +204,14 @@ final class KeptRowsTest {
 
     // Nor does a part take a kind from an earlier visit.
     load(visits("3,p2,9202,2024-03-01,2024-03-01,", "9203,50"), "--add").expect(2);
+  }
+
+  @Test
+  void alsoIfThatPartIsLargerThanAHierarchyThatWasRead() throws IOException {
+    load(visits("1,p1,51,2024-01-01,2024-01-01,", "9201,50", "9203,50")).succeeded();
+
+    Path delta = visits("2,p1,50,2024-02-01,2024-02-05,", "9203,50", "9201,60", "9201,61");
+    assertThat(load(delta, "--add").expect(2).err()).contains("table concept_ancestor", "[50]");
   }
 
   @Test

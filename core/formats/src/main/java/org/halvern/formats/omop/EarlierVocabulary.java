@@ -1,6 +1,7 @@
 package org.halvern.formats.omop;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
+import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SharedRows;
@@ -29,8 +32,13 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 record EarlierVocabulary(RowStore store, Declared declared) {
   private static final String LISTED = "listed concepts";
 
-  /** The size of each, by a digest of its files' sizes and beginnings. */
+  /** Whether each was ever read, by a digest of its files' sizes and beginnings. */
   private static final String HIERARCHIES = "hierarchy";
+
+  private static final String READ = "read";
+
+  /** By concept, every kind of visit that a hierarchy which was read gave it. */
+  private static final String CLASSED = "classed concepts";
 
   private static final int DIGESTED = 1 << 20;
   private static final int MOST_NAMED = 10;
@@ -61,35 +69,44 @@ record EarlierVocabulary(RowStore store, Declared declared) {
 
   /**
    * Takes a load at its word if it brings every earlier hierarchy again. Otherwise its own may be
-   * only a part, and so counts only for the concepts that it classes, and only if it is the
-   * largest. Also remembers what this load has, for the next.
+   * only a part, and must give its visits every kind that an earlier one would. Also remembers what
+   * this load has, for the next.
    */
   void requireHierarchy(VisitKinds kinds, List<Table> ancestors) throws IOException {
+    Map<String, String> absent = SharedRows.now(store, HIERARCHIES);
     Map<String, String> brought = new HashMap<>();
     for (Table table : ancestors) {
-      long bytes = 0;
-      Hasher digest = Hashing.sha256().newHasher();
-      for (Path file : table.files()) {
-        bytes += Files.size(file);
-        digest.putLong(bytes).putBytes(MoreFiles.asByteSource(file).slice(0, DIGESTED).read());
-      }
-      brought.put(digest.hash().toString(), Long.toString(bytes));
+      String digest = digest(table);
+      brought.put(digest, kinds.hasReadHierarchy() ? READ : absent.getOrDefault(digest, "unread"));
     }
-    Map<String, String> absent = SharedRows.now(store, HIERARCHIES);
     absent.keySet().removeAll(brought.keySet());
     SharedRows.keep(store, HIERARCHIES, brought, _ -> {});
+
+    Map<String, String> classed = SharedRows.now(store, CLASSED);
+    LongFunction<Set<VisitKind>> earlier =
+        id -> VisitKind.setOf(classed.getOrDefault(Long.toString(id), ""));
     if (!absent.isEmpty()) {
       SortedSet<Long> doubtful = kinds.newOrChanged();
-      // Without a table, the network's vocabulary has been asked.
-      if (brought.isEmpty() || largest(brought) > largest(absent)) {
-        doubtful.removeIf(kinds::isClassedByHierarchy);
+      // A hierarchy is read only if a visit needs it, and an unread one may say anything.
+      if (absent.values().stream().allMatch(READ::equals)) {
+        doubtful.removeIf(id -> kinds.usedAs(id).containsAll(earlier.apply(id)));
       }
       stopAt(doubtful, "concept_ancestor", "class those visits without it");
     }
+    kinds.forEachInTables(
+        (id, its) ->
+            classed.put(id.toString(), VisitKind.written(Sets.union(its, earlier.apply(id)))));
+    SharedRows.keep(store, CLASSED, classed, _ -> {});
   }
 
-  private static long largest(Map<String, String> sizes) {
-    return sizes.values().stream().mapToLong(Long::parseLong).max().orElse(0);
+  private static String digest(Table table) throws IOException {
+    Hasher digest = Hashing.sha256().newHasher();
+    for (Path file : table.files()) {
+      digest
+          .putLong(Files.size(file))
+          .putBytes(MoreFiles.asByteSource(file).slice(0, DIGESTED).read());
+    }
+    return digest.hash().toString();
   }
 
   private Roaring64NavigableMap listed() throws IOException {

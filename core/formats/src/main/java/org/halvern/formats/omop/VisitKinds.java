@@ -9,6 +9,7 @@ import static org.halvern.formats.dataset.VisitKind.OUTPATIENT;
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
@@ -96,6 +98,8 @@ final class VisitKinds {
   private final VisitMap.Hierarchy network;
   private final Map<String, String> kept;
   private final Map<Long, Set<VisitKind>> used = new ConcurrentHashMap<>();
+  private final SetMultimap<Long, VisitKind> inTables =
+      MultimapBuilder.hashKeys().enumSetValues(VisitKind.class).build();
   private @Nullable SetMultimap<String, VisitKind> inherited;
 
   /**
@@ -144,8 +148,18 @@ final class VisitKinds {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  boolean isClassedByHierarchy(long concept) {
-    return !used.getOrDefault(concept, Set.of()).isEmpty();
+  /** The kinds that {@link #used} has for this concept. */
+  Set<VisitKind> usedAs(long concept) {
+    return used.getOrDefault(concept, Set.of());
+  }
+
+  synchronized boolean hasReadHierarchy() {
+    return inherited != null;
+  }
+
+  /** Every concept that the tables class, used or not, if they were read. */
+  synchronized void forEachInTables(BiConsumer<Long, Set<VisitKind>> action) {
+    Multimaps.asMap(inTables).forEach(action);
   }
 
   /** Whether a visit of an earlier load may now be of another kind. */
@@ -181,9 +195,9 @@ final class VisitKinds {
                 ? Map.of(row.whole("descendant_concept_id"), ancestor)
                 : Map.<Long, Long>of();
           },
-          (found, _) ->
-              found.forEach((under, top) -> kinds.putAll(concepts.code(under), TOP.get(top))));
+          (found, _) -> found.forEach((under, top) -> inTables.putAll(under, TOP.get(top))));
     }
+    inTables.forEach((under, kind) -> kinds.put(concepts.code(under), kind));
     if (ancestors.isEmpty()) {
       Vocabulary vocabulary = network.fetch();
       for (long top : TOP.keySet()) {

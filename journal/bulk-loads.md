@@ -113,7 +113,7 @@ and save almost no CPU, and was not built.
 verifies the checksums and looks every id up. *Adopting* it at a stamp rechecks only what was written in between, and links the files in.
 
 A load may first *remove* rows of a source, by id or all of them. A removal is a kill with no row in its place, so the id is free again; writes are judged only by rows that have no settled kill.
-Compaction pauses while a large removal is prepared. [Erasure](../docs/loading-again.md#erasure) rewrites every segment that has a dead row of an unloaded source, however few.
+Compaction pauses while a large removal is prepared. [Erasure](../docs/refreshing.md#erasure) rewrites every segment that has a dead row of an unloaded source, however few.
 
 Loads are prepared in parallel, and each is compared with the others under way, so adopting it need not.
 

@@ -71,7 +71,7 @@ Unless a section says otherwise there were 60 sites of **one replica**, 3 ledger
 | Attrition and index dates at most 3 times the count | met; barely, for a wide cohort's dates | [Forms of query](#forms-of-query) |
 | `load` at 500,000 events/s a core | **missed** for a file of 10 million events, met for 40 million | [Loading](#loading) |
 
-Not measured here: the bytes an event that queries read (see [storage](../docs/storage.md)), and any of these loads with three replicas.
+Not measured here: the bytes an event that queries read (see [storage](../core/storage/README.md)), and any of these loads with three replicas.
 
 ## Against DuckDB
 

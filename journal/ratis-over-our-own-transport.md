@@ -81,7 +81,7 @@ The figures below are from one 32-core machine that other work kept at a load av
 | An emptied site replica copies 4.7 GiB (269 million events) and serves again | 28 s, of which 11 s copying | One run, commit `56116c0`: three processes with `heap: 192m`, loaded by `generate --patients 540000`. The site acknowledged 574,000 events meanwhile, with no failure and none slower than 0.23 s. |
 | A replica that missed all of that load does the same, as one of two that are up | 24 s | the same cluster, idle |
 
-After the copy the source and the new replica each held 1.1 GB of memory of their own, the heap included; [storage.md](../docs/storage.md) lists what a replica keeps off its heap.
+After the copy the source and the new replica each held 1.1 GB of memory of their own, the heap included; [Storage](../core/storage/README.md#memory) lists what a replica keeps off its heap.
 
 `mvn test -pl replication -am -Dtest=RandomFaultTest -Dsurefire.failIfNoSpecifiedTests=false -Dfaults=200 -Dseed=7` runs groups of 3 and 5
 through that many random faults under load.

@@ -83,8 +83,8 @@ that the witness has seen is the *floor*.
 | A deposed leader answers with old state. | There is no read of the newest state: callers commit a no-op and read at its mark. | `ProposalTest.aDeposedLeaderCommitsNothing` |
 | A retried proposal is committed twice. | Commands are idempotent. | `RandomFaultTest` |
 
-- If a majority really loses data, only the floor protects what was acknowledged. [snapshots.md](../docs/snapshots.md#when-ledger-nodes-fail) says what the ledger does then.
-- With one ledger node down and another just restarted, the ledger elects only if every site has a majority up: see [snapshots.md](../docs/snapshots.md).
+- If a majority really loses data, only the floor protects what was acknowledged. [The runbook](../docs/runbook.md#after-ledger-nodes-restart) says what the ledger does then.
+- With one ledger node down and another just restarted, the ledger elects only if every site has a majority up: see [the runbook](../docs/runbook.md#after-ledger-nodes-restart).
 - A log file that is deleted, or cut short, looks like lag. The floor and the leader's check cover it, as they do a rolled-back volume.
 - A site elects no leader, and takes no replica back, while the ledger is unreachable. It acknowledges nothing then anyway.
 - The leader sends each follower one batch at a time, and elections time out after about a second. Keep a group's replicas within some

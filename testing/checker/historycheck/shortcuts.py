@@ -1,4 +1,4 @@
-"""Queries aimed at the shortcuts that docs/summaries.md describes, which ordinary random queries seldom take."""
+"""Queries aimed at the shortcuts that core/match/README.md describes, which ordinary random queries seldom take."""
 
 from random import Random
 

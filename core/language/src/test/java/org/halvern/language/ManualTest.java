@@ -32,14 +32,14 @@ class ManualTest {
         .matcher(
             Files.readString(Path.of("../../docs/language.md"))
                 + Files.readString(Path.of("../../docs/studies.md"))
-                + Files.readString(Path.of("../../docs/values.md")))
+                + Files.readString(Path.of("../../docs/time-sites-values.md")))
         .results()
         .map(found -> found.group(1) != null ? found.group(1) : found.group(2))
         .filter(example -> !example.matches("[a-z]+"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time.md", "reports.md"})
+  @ValueSource(strings = {"time-sites-values.md", "results.md"})
   void wholeQueries(String page) throws IOException {
     assertThat(
             EXAMPLE

@@ -19,7 +19,7 @@ Nor does a site's restart make it fresh, which would do the same after every pow
 
 The tests of the ledger in that table fail once their mends are taken out.
 
-Two cases stay, and the manual says to send the list again after them.
+Two cases stayed, until [that choice was reversed](who-vouches-for-the-ledger.md).
 
 - **A site's whole disks are rolled back with the ledger's,** and the other sites that know are silent. The nodes that are up hold what they would after a power cut.
 - **The ledger is lost, and every site that knew is restored or retired.** No copy is left. Refusing would end the network for good.

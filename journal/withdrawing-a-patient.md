@@ -63,6 +63,8 @@ The site's state notes each later entry that may have brought such a patient bac
 
 ## What it does not survive
 
+This is the list as it stood. [A later rule](who-vouches-for-the-ledger.md) goes through each line.
+
 - The loss of the ledger together with that of a site which is restored from an older backup, while the other sites that know are silent. The patient is hidden again once one of those is heard.
 - Retiring sites that know while the ledger is in doubt, until those that do not are half of the rest.
 - A rollback of the whole ledger while the only counted site that knew has lost its mark, as when one replica was emptied and another is silent. Revocations have the same gap.

@@ -171,6 +171,14 @@ def _miss_all_sites(story: Story) -> None:
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
+def all_sites_are_missing_though_half_kept_running(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"] + GROUPS["a"][: 1 if planted else 2], 1)
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    _miss_all_sites(story)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
 def all_sites_are_missing_though_half_are_up(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)
     story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"]), 30)

@@ -186,24 +186,25 @@ class AvailabilityJudge:
                 yield Finding("waits-for-slow", answer.start, f"{what}, though {site} was only slow")
 
     def _is_refused_without_cause(self, answer: Answer) -> bool:
-        """A restarted ledger trusts issued tokens only once it has heard from half of the sites."""
+        """A restarted ledger trusts issued tokens only once enough sites vouch for it."""
         is_refused = answer.status == 503 and "snapshot" not in answer.body
         return is_refused and not (
-            "trusts issued tokens" in answer.body.get("error", "") and self._are_most_unheard(answer)
+            "trusts issued tokens" in answer.body.get("error", "")
+            and self._may_lack_witnesses(answer, self._unheard(answer))
         )
 
-    def _are_most_unheard(self, answer: Answer) -> bool:
-        unheard = (self._outages.may_be_unconfirmed(site, answer.start, answer.end) for site in self._sites)
-        return 2 * sum(unheard) > len(self._sites)
+    def _unheard(self, answer: Answer) -> set[str]:
+        return {site for site in self._sites if self._outages.may_be_unconfirmed(site, answer.start, answer.end)}
 
-    def _are_most_still_away(self, answer: Answer) -> bool:
+    def _still_away(self, answer: Answer) -> set[str]:
         """A site that is back is owed its place in the answer, and so counts as heard."""
-        away = (
-            self._outages.may_be_unconfirmed(site, answer.start, answer.end)
-            and not self._outages.has_majority(site, answer.start, answer.end)
-            for site in self._sites
-        )
-        return 2 * sum(away) > len(self._sites)
+        unheard = self._unheard(answer)
+        return {site for site in unheard if not self._outages.has_majority(site, answer.start, answer.end)}
+
+    def _may_lack_witnesses(self, answer: Answer, unheard: set[str]) -> bool:
+        """Half of the sites suffice if they have kept running. Otherwise it takes all."""
+        restarted = {site for site in self._sites if self._outages.may_have_restarted_in_doubt(site, answer.end)}
+        return bool(unheard) and 2 * len(unheard | restarted) > len(self._sites)
 
     def _may_be_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.start < answer.end
@@ -214,7 +215,9 @@ class AvailabilityJudge:
 
         All sites wait while a restarted ledger has heard too few of them to know who has withdrawn.
         """
-        if set(self._sites_of(answer)) <= set(answer.body["missingSites"]) and self._are_most_still_away(answer):
+        if set(self._sites_of(answer)) <= set(answer.body["missingSites"]) and self._may_lack_witnesses(
+            answer, self._still_away(answer)
+        ):
             return True
         parts = (
             fate.write

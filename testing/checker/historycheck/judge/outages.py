@@ -1,5 +1,6 @@
 """Which nodes and groups had an excuse at a given time, from the record of the faults."""
 
+import re
 from math import inf
 
 from ..history import Act, Fault, History
@@ -9,6 +10,7 @@ SETTLE_SECONDS = 5
 """A node keeps its excuse this long after a fault is undone, while its peers reconnect and it catches up."""
 PING_SECONDS = 1
 """Once a restarted node says that it serves, the others need only to hear that."""
+_KEEPS_PROCESSES = re.compile("pause|partition|messages|calls|links|overload|without|cut-off-leader")
 
 
 def excused_until(fault: Fault) -> float:
@@ -62,6 +64,23 @@ class Outages:
             self.has_majority("ledger", fault.start, min(end, excused_until(fault))) or has_met(excused_until(fault))
             for fault in self.touching(self.groups["ledger"], -inf, end)
         )
+
+    def may_have_restarted_in_doubt(self, site: str, end: float) -> bool:
+        """True unless most of the site's replicas have run since a ledger that was sure, before its last restart."""
+        breaks = [
+            fault.start
+            for fault in self.touching(self.groups["ledger"], -inf, end)
+            if not self.has_majority("ledger", fault.start, min(end, excused_until(fault)))
+        ]
+        if not breaks or site not in self.groups:
+            return False
+        nodes, before = self.groups[site], max(breaks) - PING_SECONDS
+        stops = [fault for fault in self.touching(nodes, before, end) if not _KEEPS_PROCESSES.search(fault.kind)]
+        if 2 * sum(any(node in fault.nodes for fault in stops) for node in nodes) >= len(nodes):
+            return True
+        sites = self.groups.keys() - {"ledger", "gateway"}
+        was_waiting = any(self.may_be_unconfirmed(other, before, before) for other in sites)
+        return was_waiting and self.may_have_restarted_in_doubt(site, before)
 
     def down_throughout(self, group: str, start: float, end: float) -> int:
         faults = [

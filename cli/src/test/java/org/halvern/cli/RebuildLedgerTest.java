@@ -58,10 +58,12 @@ class RebuildLedgerTest {
     }
     CLUSTER.run("up", "--node", LEDGER + ",a-1,a-2,a-3,gateway-1").succeeded();
     awaitStatus("halvern rebuild-ledger");
-    assertThat(CLUSTER.run("rebuild-ledger").succeeded().out()).contains("Not heard from yet: b");
+    assertThat(CLUSTER.run("rebuild-ledger").succeeded().out())
+        .contains("Not heard from yet: b", "repeat every 'halvern withdraw'");
 
     JsonNode partial = ask(query).expect(ExitCode.INCOMPLETE).json();
-    assertThat(partial.path("missingSites").toString()).isEqualTo("[\"b\"]");
+    // Site a has restarted too, so only b can show that nobody has withdrawn.
+    assertThat(partial.path("missingSites").toString()).isEqualTo("[\"a\",\"b\"]");
     assertThat(partial.has("undeterminedCount")).isFalse();
     assertThat(partial.path("certainCount").asInt(-1)).isZero();
     CLUSTER.client().write("a", List.of(event("p4", "STATIN")));

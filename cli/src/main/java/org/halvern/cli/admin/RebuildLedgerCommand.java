@@ -96,8 +96,15 @@ public final class RebuildLedgerCommand extends LedgerCommand {
             .callNode(config.url(report.node()), "POST", allow, null, CALL_TIMEOUT)
             .requireSuccess();
       }
-      long epoch = admin("POST", confirmed, "rebuild").path("epoch").asLong();
+      JsonNode rebuilt = admin("POST", confirmed, "rebuild");
+      long epoch = rebuilt.path("epoch").asLong();
       out().printf("Rebuilt the ledger, as epoch %d.%n", epoch);
+      if (rebuilt.path("mayLoseWithdrawals").booleanValue()) {
+        out()
+            .println(
+                "Too few sites have kept running to show that no withdrawal is lost. If any site's data"
+                    + " went back too, repeat every 'halvern withdraw' before you create tokens.");
+      }
       try {
         epochs.write(epoch);
       } catch (IOException e) {

@@ -49,6 +49,7 @@ public final class RestoreCommand extends HalvernCommand {
             If the site acknowledged writes after this backup, 'halvern status' says so, and the
             site stays missing until an admin gives those writes up:
               halvern accept-loss --dir %3$s --site %1$s
+            If the ledger's disks went back too, run 'halvern rebuild-ledger', and repeat every withdrawal.
             """,
             site,
             replica.name(),

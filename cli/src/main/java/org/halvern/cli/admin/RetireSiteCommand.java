@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.halvern.cli.cluster.NodeProcesses;
 import org.halvern.cli.cluster.SiteLayout;
 import org.halvern.cli.common.ExitCode;
@@ -32,6 +33,13 @@ public final class RetireSiteCommand extends LedgerCommand {
   boolean confirmed;
 
   @Option(
+      names = "--lose-withdrawals",
+      description =
+          "Only for a site that is gone for good, and for which a restarted ledger waits. Any"
+              + " withdrawal or revocation that only it knew of is lost, so repeat them all.")
+  private boolean loseWithdrawals;
+
+  @Option(
       names = "--drain",
       paramLabel = "SECONDS",
       description = "How long its replicas stay up for queries under way (default: 10).")
@@ -53,7 +61,8 @@ public final class RetireSiteCommand extends LedgerCommand {
     if (config.sites().equals(List.of(site))) {
       throw new Refusal(Refusal.Kind.CONFLICT, "site " + site + " is the network's last site");
     }
-    JsonNode retired = admin("POST", null, "sites", site, "retire");
+    JsonNode retired =
+        admin("POST", Map.of("loseWithdrawals", loseWithdrawals), "sites", site, "retire");
     out().println("Site " + site + " is retired.");
     pins.forEach(pin -> out().println("This pinned snapshot now answers incomplete: " + pin));
     List<String> unlogged = retired.path("unloggedAt").valueStream().map(JsonNode::asText).toList();

@@ -96,7 +96,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     this.file = file;
     this.clock = clock;
     this.copy = copyOf(load(), Deadline.now());
-    if (!wasReadAmong(witnesses.getAsLong())) {
+    if (mustRead()) {
       demand.release();
     }
     this.checker = Thread.startVirtualThread(NodeThreads.vital(this::keepChecking));
@@ -172,6 +172,15 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     return copy.witnesses == witnesses;
   }
 
+  /** Whether the copy is still the one that this process found, on a disk that may be old. */
+  boolean isFromDisk() {
+    return copy.version < 0;
+  }
+
+  private boolean mustRead() {
+    return isFromDisk() || !wasReadAmong(witnesses.getAsLong());
+  }
+
   @Override
   public void close() {
     checker.interrupt();
@@ -191,7 +200,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     try {
       while (true) {
         boolean asked = demand.tryAcquire(LEASE.toMillis() / 2, TimeUnit.MILLISECONDS);
-        if (asked || !inUse.passed() || !wasReadAmong(witnesses.getAsLong())) {
+        if (asked || !inUse.passed() || mustRead()) {
           demand.drainPermits();
           check(nextCheck.getAndSet(new CompletableFuture<>()));
           Thread.sleep(CHECK_SPACING);

@@ -63,6 +63,13 @@ public final class LedgerAdmin {
     act(who, "retire-site", site, about(site).setRetireSite(NOTHING));
   }
 
+  public void retireSiteInDoubt(String who, String site) {
+    String subject = site + ", with any withdrawal or revocation that only it knew of";
+    act(
+        new Act(who, "retire-site", subject, List.of(), List.of(site)),
+        about(site).setRetireSite(NOTHING));
+  }
+
   /** Lets the site report again with what it has left, unless it has moved past the lost one. */
   public Standing acceptLoss(String who, String site, long lostVersion, Holdings left) {
     AcceptLoss.Builder loss =

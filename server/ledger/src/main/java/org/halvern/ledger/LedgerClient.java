@@ -14,6 +14,7 @@ import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Recollection;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.Testimony;
@@ -84,7 +85,8 @@ public final class LedgerClient implements AutoCloseable {
                 StoredToken.newBuilder().setRevoked(revocations.isRevoked(token)).build());
   }
 
-  private StoredToken recall(TokenName token, Revocations revocations) {
+  private Recollection recall(TokenName token, Revocations revocations) {
+    boolean mayHaveForgotten = tokens.isFromDisk();
     boolean isWitness = tokens.wasReadAmong(token.getWitnesses());
     boolean revoked =
         seen().getEpoch() > token.getEpoch()
@@ -93,7 +95,10 @@ public final class LedgerClient implements AutoCloseable {
     if (!revoked && !isWitness) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica may have missed a revocation");
     }
-    return StoredToken.newBuilder().setRevoked(revoked).build();
+    return Recollection.newBuilder()
+        .setRevoked(revoked)
+        .setMayHaveForgotten(mayHaveForgotten)
+        .build();
   }
 
   private Testimony callBack() {
@@ -151,7 +156,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Asks for the site's standing until this replica can vouch for the floor and for the ledger. */
   public void learnFloor() {
-    if (!witnessing.hasHeardFloor() || witnessing.hasFreshFolder()) {
+    if (!witnessing.hasHeardFloor() || witnessing.mayHaveForgotten()) {
       var _ = admin().standing(node.self().requireSite());
     }
   }
@@ -180,7 +185,7 @@ public final class LedgerClient implements AutoCloseable {
   /** For a replica of the named site, which should keep the result. */
   public SiteLedger site(String name) {
     return new RemoteSiteLedger(
-        ledger, name, () -> witnessing.replicasOf(name), witnessing::hasFreshFolder);
+        ledger, name, () -> witnessing.replicasOf(name), witnessing::mayHaveForgotten);
   }
 
   /**

@@ -23,7 +23,7 @@ final class RemoteSiteLedger implements SiteLedger {
   private final Ledger ledger;
   private final String site;
   private final Supplier<Set<String>> replicas;
-  private final BooleanSupplier hasFreshFolder;
+  private final BooleanSupplier mayHaveForgotten;
 
   /** The ledger's latest answer, on which the next report is first based. */
   private volatile Standing known = Standing.getDefaultInstance();
@@ -35,8 +35,11 @@ final class RemoteSiteLedger implements SiteLedger {
    * @param replicas gives the nodes that may hold what the site reports
    */
   RemoteSiteLedger(
-      Ledger ledger, String site, Supplier<Set<String>> replicas, BooleanSupplier hasFreshFolder) {
-    this.hasFreshFolder = hasFreshFolder;
+      Ledger ledger,
+      String site,
+      Supplier<Set<String>> replicas,
+      BooleanSupplier mayHaveForgotten) {
+    this.mayHaveForgotten = mayHaveForgotten;
     this.replicas = replicas;
     this.ledger = ledger;
     this.site = site;
@@ -107,7 +110,7 @@ final class RemoteSiteLedger implements SiteLedger {
               .pageAfter(before)
               .addAllOtherBases(otherBases)
               .addAllReplicas(replicas.get())
-              .setFromFreshFolder(hasFreshFolder.getAsBoolean());
+              .setMayHaveForgotten(mayHaveForgotten.getAsBoolean());
       standing = requireHeld(learn(command().setReport(page)), report, lineage);
       long ahead = standing.getFloor().getPosition() - report.position();
       if (ahead >= 0 && !standing.getBehind()) {

@@ -32,7 +32,8 @@ import org.halvern.node.config.Role;
  * Tells without the ledger whether a token was revoked. Most replicas of most sites have saved a
  * revocation before it is acknowledged, so half of the replicas of half of the sites include one
  * that has. That holds while the replicas stay the same, so one counts only if it has read all
- * tokens since they last changed, and since its folder was made.
+ * tokens since they last changed, and since it started. Those that have restarted may have been
+ * rolled back, so their word counts only if every site is heard.
  */
 public final class Revocations {
   /** How old the sites' word can be. It is kept by at most two nodes in turn. */
@@ -41,7 +42,7 @@ public final class Revocations {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final String FILE_HEADER = "halvern revoked tokens, version 1";
   private static final String UNHEARD =
-      "this node cannot check the token, since neither the ledger nor half of the sites answer; the host's status.token needs neither";
+      "this node cannot check the token, since neither the ledger nor enough sites answer; the host's status.token needs neither";
 
   private final NodeContext node;
   private final Path file;
@@ -103,6 +104,7 @@ public final class Revocations {
     TokenName question = token.toBuilder().setWitnesses(witnesses(cluster)).build();
     CompletableFuture<Boolean> isRevoked = new CompletableFuture<>();
     Multiset<String> heard = ConcurrentHashMultiset.create();
+    Multiset<String> unbroken = ConcurrentHashMultiset.create();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (NodeConfig other : cluster.nodes()) {
       if (other.role() == Role.SITE && (ownSite == null || ownSite.equals(other.site()))) {
@@ -113,7 +115,14 @@ public final class Revocations {
                     known -> {
                       if (known.getRevoked()) {
                         isRevoked.complete(true);
-                      } else if (heard.add(other.requireSite()) && areHalf(heard, cluster)) {
+                      }
+                      heard.add(other.requireSite());
+                      if (!known.getMayHaveForgotten()) {
+                        unbroken.add(other.requireSite());
+                      }
+                      int sites = cluster.sites().size();
+                      if (2 * sitesAmong(unbroken, cluster) >= sites
+                          || sitesAmong(heard, cluster) == sites) {
                         isRevoked.complete(false);
                       }
                     }));
@@ -133,11 +142,9 @@ public final class Revocations {
     return isRevoked;
   }
 
-  private static boolean areHalf(Multiset<String> heard, ClusterConfig cluster) {
-    long sites =
-        cluster.sites().stream()
-            .filter(site -> 2 * heard.count(site) >= cluster.replicas(site).size())
-            .count();
-    return 2 * sites >= cluster.sites().size();
+  private static long sitesAmong(Multiset<String> replicas, ClusterConfig cluster) {
+    return cluster.sites().stream()
+        .filter(site -> 2 * replicas.count(site) >= cluster.replicas(site).size())
+        .count();
   }
 }

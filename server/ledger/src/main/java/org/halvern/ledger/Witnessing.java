@@ -52,7 +52,6 @@ final class Witnessing {
   private final NodeContext node;
   private final boolean atSite;
   private final HighestSeen seen;
-  private final FreshFolder folder;
   private volatile LongSupplier withdrawals = () -> 0;
 
   private volatile Supplier<Seating> seating = () -> Seating.NONE;
@@ -66,11 +65,16 @@ final class Witnessing {
    */
   private volatile boolean hasHeardFloor;
 
+  /**
+   * Until a ledger that is sure has shown this process its own list of withdrawals. No file can
+   * record that, since the disk may be rolled back. See journal/who-vouches-for-the-ledger.md.
+   */
+  private volatile boolean mayHaveForgotten = true;
+
   Witnessing(NodeContext node) throws IOException {
     this.node = node;
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
-    folder = new FreshFolder(node.dataDir(), atSite && seen.get().getPosition() == 0);
     if (atSite) {
       node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
       node.rpcServer()
@@ -106,16 +110,14 @@ final class Witnessing {
     if (hasFloor) {
       hasHeardFloor = true;
     }
-    if (folder.isFresh()
-        && standing.getHasAllWithdrawals()
-        && standing.getWithdrawals() == withdrawals.getAsLong()) {
-      folder.noteUpToDate();
+    if (standing.getHasAllWithdrawals() && standing.getWithdrawals() == withdrawals.getAsLong()) {
+      mayHaveForgotten = false;
     }
     telling.ifPresent(Telling::awaitMajority);
   }
 
-  boolean hasFreshFolder() {
-    return folder.isFresh();
+  boolean mayHaveForgotten() {
+    return mayHaveForgotten;
   }
 
   void keepsWithdrawals(LongSupplier digest) {
@@ -144,16 +146,8 @@ final class Witnessing {
 
   /** For a ledger that checks itself. */
   Testimony testify(Testimony.Builder testimony) {
-    if (testimony.getCounts()
-        && testimony.getEnrolment().getLedgerId() == 0
-        && !testimony.getHasOldEntries()) {
-      // A site that has never reported has nothing to forget, and a new network has no others.
-      folder.noteUpToDate();
-    }
     return complete(
-        testimony
-            .setFromFreshFolder(folder.isFresh())
-            .setHasWithdrawals(withdrawals.getAsLong() != 0));
+        testimony.setMayHaveForgotten(mayHaveForgotten).setWithdrawals(withdrawals.getAsLong()));
   }
 
   /** Adds the marks and the seats, which are read last since the rest vouches for them. */

@@ -204,6 +204,28 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   @Test
+  void norDoesTheOneUnbrokenReplicaOfASite() {
+    act(Order.HIDE, a, b);
+    b.withdrawals = Withdrawals.NONE;
+    ledger.refound("a", "b", "c");
+    ledger.call(Command.newBuilder().setRebuild(Rebuild.newBuilder().addForgetfulSites("b")));
+    Stream.of(b, c).forEach(SiteLog::report);
+
+    assertThat(gone(ledger.newest())).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aLedgerThatWentBackUnnoticedTakesItsOwnEntriesFromASite() {
+    Path copy = ledger.copy();
+    act(Order.HIDE, a, b);
+    ledger.rollBackTo(copy);
+    restartConfirming("a");
+    exchange(a);
+
+    assertThat(list().hides("p")).isTrue();
+  }
+
+  @Test
   void aSiteThatRetiredInDoubtStillCountsAtTheRebuild() {
     Path copy = ledger.copy();
     act(Order.HIDE, a, b);

@@ -733,8 +733,8 @@ paths:
                 lostSecret: {type: boolean, description: "Takes the sites' lists of withdrawals unchecked."}
       responses:
         "200":
-          description: The new epoch.
-          content: {application/json: {schema: {type: object, properties: {epoch: {type: integer}}}}}
+          description: The new epoch, and whether too few sites have kept running to show that no withdrawal is lost.
+          content: {application/json: {schema: {type: object, properties: {epoch: {type: integer}, mayLoseWithdrawals: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/sites/{site}:
     parameters: [{$ref: "#/components/parameters/Site"}]
@@ -753,6 +753,13 @@ paths:
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Take a site out for good.
       tags: [ledger]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                loseWithdrawals: {type: boolean, description: "Needed while a restarted ledger waits for sites. Gives up the withdrawals and revocations that only this one knew of."}
       responses:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Error"}

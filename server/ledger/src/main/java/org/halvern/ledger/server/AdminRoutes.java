@@ -102,9 +102,23 @@ final class AdminRoutes {
     Json.send(request, 200, describe(admin.standing(site)));
   }
 
-  private void retireSite(Context request, Principal who) throws InterruptedException {
+  private void retireSite(Context request, Principal who) throws IOException, InterruptedException {
     String site = request.pathParam("site");
-    admin.under(RequestKey.of(request)).retireSite(who.name(), site);
+    LedgerAdmin once = admin.under(RequestKey.of(request));
+    if (!admin.withdrawals().getInDoubt() || admin.standing(site).getRetired()) {
+      once.retireSite(who.name(), site);
+    } else if (request.contentLength() > 0
+        && Json.readObject(request, MAX_BODY_BYTES).path("loseWithdrawals").booleanValue()) {
+      once.retireSiteInDoubt(who.name(), site);
+    } else {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          ("the ledger has restarted or was rebuilt, and site %s may be the last to know that a"
+                  + " patient has withdrawn or a token was revoked. Start the missing sites first."
+                  + " If this one is gone for good, give \"loseWithdrawals\": true"
+                  + " (--lose-withdrawals), and then repeat all withdrawals and revocations")
+              .formatted(site));
+    }
     WithdrawalsNow list = admin.withdrawals();
     boolean hasWithdrawals = list.getDigest() != 0 || list.getInDoubt();
     if (hasWithdrawals && !witnesses.spreadWithdrawalsOverTheRest()) {

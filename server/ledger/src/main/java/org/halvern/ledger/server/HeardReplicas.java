@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.config.ClusterConfig;
@@ -46,6 +47,16 @@ record HeardReplicas(
     return meetEveryQuorum(site, vouching)
         || (areMost(site, names(site))
             && seats(site).filter(all -> all.isQuorum(vouching)).isPresent());
+  }
+
+  /** The sites that are confirmed by just those vouching replicas which say so. */
+  Set<String> sitesThatSay(Set<String> vouching, Predicate<Testimony> claim) {
+    Set<String> saying =
+        Maps.filterValues(heard, claim::test).keySet().stream()
+            .map(NodeConfig::name)
+            .filter(vouching::contains)
+            .collect(toSet());
+    return cluster.sites().stream().filter(site -> confirm(site, saying)).collect(toSet());
   }
 
   /** What to start so that a restarted ledger, which these sites hold up, can elect. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,6 +24,7 @@ import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
+import org.halvern.ledger.wire.Genesis;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
 import org.halvern.ledger.wire.Seen;
@@ -40,6 +42,10 @@ import org.slf4j.LoggerFactory;
 final class LedgerMachine implements ReplicatedState, AutoCloseable {
   static final int BATCH_FORMAT = LedgerState.FORMAT;
 
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Genesis ownGenesis =
+      Genesis.newBuilder().setKey0(RANDOM.nextLong()).setKey1(RANDOM.nextLong()).build();
   private final Path scratch;
 
   /** Fair, so that followers copying the directory cannot keep the log from being applied. */
@@ -197,6 +203,21 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   long sitesChangedInDoubt() {
     return locked(() -> state == null ? 0 : state.sitesChangedInDoubt());
+  }
+
+  long sealedWithdrawals() {
+    return locked(() -> open().sealedWithdrawals());
+  }
+
+  /** With the key under which this process would found a ledger. */
+  Genesis.Builder ownGenesis() {
+    return ownGenesis.toBuilder();
+  }
+
+  boolean wasFoundedByThisProcess() {
+    return locked(() -> open().genesis())
+        .filter(genesis -> genesis.getKey0() == ownGenesis.getKey0())
+        .isPresent();
   }
 
   boolean doubtsWithdrawals() {

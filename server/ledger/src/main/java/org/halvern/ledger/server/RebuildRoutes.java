@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
@@ -86,8 +87,11 @@ record RebuildRoutes(
     }
     node.config().refresh();
     List<String> sites = node.cluster().sites();
+    var testimonies = SiteWitness.poll(node, node.cluster().nodes(), SiteWitness.LONG_TIMEOUT);
+    Set<String> unbroken = witnesses.unbrokenAmong(testimonies);
+    boolean mayLoseWithdrawals = !witnesses.sufficesToTrust(unbroken);
     int highestEpoch =
-        SiteWitness.poll(node, node.cluster().nodes(), SiteWitness.LONG_TIMEOUT).values().stream()
+        testimonies.values().stream()
             .flatMapToInt(
                 heard -> IntStream.of(heard.getSeen().getEpoch(), heard.getEnrolment().getEpoch()))
             .filter(epoch -> epoch < MAX_EPOCH)
@@ -96,7 +100,8 @@ record RebuildRoutes(
         new Act(
             who.name(),
             "rebuild-ledger",
-            "entries in the gap before this one may be lost",
+            "entries in the gap before this one may be lost"
+                + (mayLoseWithdrawals ? ", and so may withdrawals that no site has kept" : ""),
             List.of(),
             sites);
     Result result =
@@ -106,12 +111,17 @@ record RebuildRoutes(
                     Rebuild.newBuilder()
                         .setHighestEpoch(highestEpoch)
                         .addAllSites(sites)
+                        .addAllForgetfulSites(
+                            sites.stream().filter(site -> !unbroken.contains(site)).toList())
                         .setLostSecret(body.path("lostSecret").booleanValue()))
                 .addAudit(trail.entryFor(act)));
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());
     }
     var _ = witnesses.tell(Duration.ofSeconds(1));
-    Json.send(request, 200, Map.of("epoch", result.getNumber()));
+    Json.send(
+        request,
+        200,
+        Map.of("epoch", result.getNumber(), "mayLoseWithdrawals", mayLoseWithdrawals));
   }
 }

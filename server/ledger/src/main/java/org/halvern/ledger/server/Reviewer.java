@@ -148,7 +148,7 @@ final class Reviewer implements AutoCloseable {
     Set<String> unconfirmed =
         Sets.difference(
             doubts.getDoubtedFromMap().keySet(), Set.copyOf(doubts.getForgottenSitesList()));
-    boolean awaitsQuorum = doubts.getUnwitnessed() && doubts.getDoubtedFromCount() > 0;
+    boolean awaitsQuorum = doubts.getUnwitnessed();
     List<NodeConfig> asked =
         cluster.nodes().stream()
             .filter(
@@ -169,6 +169,7 @@ final class Reviewer implements AutoCloseable {
         && !afterRestart
         && !(awaitsQuorum
             && (review.getWitnessed()
+                || !review.getDifferingSitesList().equals(doubts.getDifferingSitesList())
                 || review.getVouchingSitesCount() > doubts.getVouchingSitesCount()))
         && !(review.getMayLackWithdrawals() && !doubts.getMayLackWithdrawals())
         && review.getConfirmedSitesList().stream().noneMatch(unconfirmed::contains)
@@ -198,7 +199,8 @@ final class Reviewer implements AutoCloseable {
     String site = witness.site();
     return site == null
         ? witness.role() == Role.GATEWAY
-        : !doubts.getVouchingSitesList().contains(site)
+        : (!doubts.getVouchingSitesList().contains(site)
+                || doubts.getDifferingSitesList().contains(site))
             && !doubts.getForgottenSitesList().contains(site);
   }
 
@@ -216,7 +218,6 @@ final class Reviewer implements AutoCloseable {
         Review.newBuilder().setEpoch(machine.epoch()).addAllConfiguredSites(cluster.sites());
     Set<String> forgotten = new TreeSet<>();
     Set<String> vouching = new HashSet<>();
-    Set<String> remembering = new HashSet<>();
     heard.forEach(
         (witness, testimony) -> {
           String site = witness.site();
@@ -231,9 +232,6 @@ final class Reviewer implements AutoCloseable {
             forgotten.add(site);
           } else if (testimony.getCounts()) {
             vouching.add(witness.name());
-            if (!testimony.getFromFreshFolder()) {
-              remembering.add(witness.name());
-            }
             if (testimony.getPartsThrough() > review.getPartsThroughOrDefault(site, 0)) {
               review.putPartsThrough(site, testimony.getPartsThrough());
             }
@@ -244,20 +242,40 @@ final class Reviewer implements AutoCloseable {
         cluster.sites().stream().filter(site -> replicas.confirm(site, vouching)).sorted().toList();
     Set<String> witnessing =
         new TreeSet<>(afterRestart ? List.of() : doubts.getVouchingSitesList());
-    cluster.sites().stream()
-        .filter(site -> replicas.confirm(site, remembering))
-        .forEach(witnessing::add);
+    witnessing.addAll(replicas.sitesThatSay(vouching, this::remembersAll));
+    // A site that was restored from a backup has its withdrawals, but no mark that proves them.
+    Set<String> differing = new TreeSet<>(confirmed);
+    if (!afterRestart) {
+      differing.retainAll(doubts.getDoubtedFromMap().keySet());
+      differing.addAll(doubts.getDifferingSitesList());
+    }
+    long list = machine.sealedWithdrawals();
+    differing.removeAll(
+        replicas.sitesThatSay(
+            vouching, said -> said.getWithdrawals() == 0 || said.getWithdrawals() == list));
+    differing.removeIf(
+        site ->
+            machine.isRetired(site) || !(machine.isKnown(site) || cluster.sites().contains(site)));
 
     return review
         .setAfterRestart(afterRestart)
         .addAllForgottenSites(forgotten)
         .addAllConfirmedSites(confirmed)
         .addAllVouchingSites(witnessing)
+        .addAllDifferingSites(differing)
         .setMayLackWithdrawals(
             (review.getLostEntries() || doubts.getLostEntries())
-                && heard.values().stream().anyMatch(Testimony::getHasWithdrawals))
+                && heard.values().stream().anyMatch(said -> said.getWithdrawals() != 0))
         .setWitnessed(new WitnessQuorum(node, machine).sufficesToTrust(witnessing))
         .build();
+  }
+
+  /** A new network has only sites that have never reported, and nothing to forget. */
+  private boolean remembersAll(Testimony said) {
+    return !said.getMayHaveForgotten()
+        || (machine.wasFoundedByThisProcess()
+            && said.getEnrolment().getLedgerId() == 0
+            && !said.getHasOldEntries());
   }
 
   /** Returns once this replica has applied the command. */

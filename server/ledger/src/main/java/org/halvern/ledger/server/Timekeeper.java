@@ -1,12 +1,10 @@
 package org.halvern.ledger.server;
 
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
-import org.halvern.ledger.wire.Genesis;
 import org.halvern.ledger.wire.Tick;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.NodeThreads;
@@ -74,14 +72,7 @@ final class Timekeeper implements AutoCloseable {
   /** A ledger that is founded already ignores it. */
   private Command genesis() throws InterruptedException {
     Thread.sleep(FOUNDING_RETRY);
-    SecureRandom random = new SecureRandom();
-    return Command.newBuilder()
-        .setGenesis(
-            Genesis.newBuilder()
-                .setKey0(random.nextLong())
-                .setKey1(random.nextLong())
-                .addAllSites(sites.get()))
-        .build();
+    return Command.newBuilder().setGenesis(machine.ownGenesis().addAllSites(sites.get())).build();
   }
 
   private void commit(Command command) throws InterruptedException {

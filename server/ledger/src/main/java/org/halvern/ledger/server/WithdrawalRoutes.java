@@ -79,7 +79,7 @@ record WithdrawalRoutes(
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           "the ledger has restarted or was rebuilt, and does not know who has withdrawn until it"
-              + " has heard from half of the sites; see \"halvern status\"");
+              + " has heard from half of the sites, or from all if those have restarted too; see \"halvern status\"");
     }
     return now;
   }

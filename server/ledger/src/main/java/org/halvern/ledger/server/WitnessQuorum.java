@@ -23,8 +23,8 @@ import org.halvern.node.rpc.RpcMethod;
 
 /**
  * Who keeps the ledger from forgetting a revocation. Most sites know of the act before it is
- * acknowledged, so any half of them has one that does. Gateways do not count: they share machines
- * with the ledger, and may be rolled back with it.
+ * acknowledged, so any half of them that has kept running has one that does. Gateways do not count:
+ * they share machines with the ledger, and may be rolled back with it.
  */
 record WitnessQuorum(NodeContext node, LedgerMachine machine) {
   /** Long enough for a site to elect a leader. */
@@ -141,6 +141,14 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     Set<String> all = unretired();
     long present = vouching.stream().filter(all::contains).filter(machine::isKnown).count();
     return present > 0 && 2 * present >= all.size() + machine.sitesChangedInDoubt();
+  }
+
+  /** The sites of which most replicas cannot have forgotten anything. */
+  Set<String> unbrokenAmong(Map<NodeConfig, Testimony> heard) {
+    return new HeardReplicas(node.cluster(), heard, machine::replicasOf)
+        .sitesThatSay(
+            heard.keySet().stream().map(NodeConfig::name).collect(Collectors.toSet()),
+            said -> said.getCounts() && !said.getMayHaveForgotten());
   }
 
   private static boolean areMost(Set<String> told, Set<String> sites) {

@@ -29,7 +29,7 @@ final class WithdrawalTable {
 
   private static final byte[] CHANGES = KeySpace.HEAD.key("sites added or retired in doubt");
   private static final byte[] KEY = KeySpace.HEAD.key("key of withdrawals");
-  private static final byte[] LOST_SECRET = KeySpace.HEAD.key("rebuilt with a lost secret");
+  private static final byte[] LAST_REBUILD = KeySpace.HEAD.key("last rebuild");
 
   private static final String PUT_SECRET_BACK =
       "Put the operator's secrets/cluster.secret on every ledger host, as \"halvern bundle\" does."
@@ -110,7 +110,7 @@ final class WithdrawalTable {
   WithdrawalsNow takeBallot(ByteString offeredKey) {
     requireSure(recovery.epoch(), 0);
     byte[] key = keptKeyOr(offeredKey);
-    if (!offeredKey.equals(ByteString.copyFrom(key)) && store.getLong(LOST_SECRET) == 0) {
+    if (!offeredKey.equals(ByteString.copyFrom(key)) && !lastRebuild().getLostSecret()) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           "earlier withdrawals were made with another secret than the ledger's leader has. "
@@ -168,33 +168,44 @@ final class WithdrawalTable {
   void noteRebuild(Rebuild rebuild) {
     long unretired = sites.all().stream().filter(site -> !site.retired).count();
     store.putLong(AWAITED, Math.ceilDiv(unretired + store.getLong(CHANGES), 2));
-    store.putLong(LOST_SECRET, rebuild.getLostSecret() ? 1 : 0);
+    store.put(LAST_REBUILD, rebuild);
+  }
+
+  private Rebuild lastRebuild() {
+    return Objects.requireNonNullElse(
+        store.get(LAST_REBUILD, Rebuild.parser()), Rebuild.getDefaultInstance());
   }
 
   /** A site with no patients may be new, or may have lost its disks. */
   void noteHeard(Site site, Report report) {
-    if (site.patientCount > 0 && !report.getFromFreshFolder() && store.getLong(AWAITED) > 0) {
+    if (site.patientCount > 0
+        && !report.getMayHaveForgotten()
+        && !lastRebuild().getForgetfulSitesList().contains(site.name)
+        && store.getLong(AWAITED) > 0) {
       store.putLong(AWAITED, store.getLong(AWAITED) - 1);
     }
   }
 
-  /** A site that is refused stays out of snapshots, since its list is not the ledger's. */
+  /**
+   * Entries with the ledger's seal are welcome at any time. A site that is refused stays out of
+   * snapshots, since its list is not the ledger's.
+   */
   void takeFrom(Site site, ByteString entries, ByteString offeredKey) {
-    if ((site.unheard || site.lossPending) && !site.retired) {
-      Withdrawals news = Withdrawals.decode(entries.asReadOnlyByteBuffer()).beyond(sealed);
-      if (news.id().digest() == 0) {
-        return;
-      }
-      byte[] key = keptKeyOr(offeredKey);
-      if (store.getLong(LOST_SECRET) == 0 && !new WithdrawalKey(key).hasSealed(news)) {
-        throw new Refusal(
-            Refusal.Kind.CONFLICT,
-            "site %s keeps withdrawals that were not made with the ledger's secret. %s"
-                .formatted(site.name, PUT_SECRET_BACK));
-      }
+    Withdrawals news = Withdrawals.decode(entries.asReadOnlyByteBuffer()).beyond(sealed);
+    if (site.retired || news.id().digest() == 0) {
+      return;
+    }
+    byte[] key = keptKeyOr(offeredKey);
+    boolean isAsked = site.unheard || site.lossPending;
+    if ((isAsked && lastRebuild().getLostSecret()) || new WithdrawalKey(key).hasSealed(news)) {
       store.put(KEY, key);
       // Acts that were never acknowledged may come on top of a full list.
       merge(news, 2 * Withdrawals.MAX_PATIENTS);
+    } else if (isAsked || isInDoubt()) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "site %s keeps withdrawals that were not made with the ledger's secret. %s"
+              .formatted(site.name, PUT_SECRET_BACK));
     }
   }
 

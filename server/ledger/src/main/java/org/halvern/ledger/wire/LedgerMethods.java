@@ -41,9 +41,9 @@ public final class LedgerMethods {
   /**
    * Served by every node: whether the token of this name is revoked. It refuses if it cannot say.
    */
-  public static final RpcMethod<TokenName, StoredToken> RECALL_TOKEN =
+  public static final RpcMethod<TokenName, Recollection> RECALL_TOKEN =
       RpcMethod.unary(
-          "ledger.v6/RecallToken", TokenName.parser(), StoredToken.parser(), Role.values());
+          "ledger.v6/RecallToken", TokenName.parser(), Recollection.parser(), Role.values());
 
   /** For a site replica: the same, by the word of enough sites. */
   public static final RpcMethod<TokenName, StoredToken> POLL_TOKEN =

@@ -15,12 +15,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.halvern.ledger.Snapshots;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.ReadWithdrawals;
-import org.halvern.testkit.KnownBug;
+import org.halvern.testkit.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Half of the sites vouch for a restarted ledger, but not any half. */
 @Timeout(120)
 class ForgetfulSitesTest {
+  private static final String RETIRE_B = "/v1/admin/sites/b/retire";
+  private static final String KNOWINGLY = "{\"loseWithdrawals\": true}";
+
   @TempDir Path folder;
 
   @Test
@@ -59,9 +63,10 @@ class ForgetfulSitesTest {
   @Test
   void retiringASilentSiteDoesNotMakeAnotherOneHalf() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      cluster.client("c-1").learnFloor();
       List.of("a-1", "b-1").forEach(cluster::stop);
       restartLedgerHearing(cluster, "c");
-      assertThat(cluster.http(cluster.leader(), "POST", "/v1/admin/sites/b/retire", "").body())
+      assertThat(cluster.http(cluster.leader(), "POST", RETIRE_B, KNOWINGLY).body())
           .contains("is retired, but must stay");
       restartLedgerHearing(cluster, "c");
 
@@ -86,12 +91,51 @@ class ForgetfulSitesTest {
   }
 
   @Test
-  @KnownBug("no site is asked before the keeper is heard")
   void aSiteThatWentBackWithTheLedgerDoesNotVouchForIt() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
       rollBackAllButTheSilentKeeper(cluster);
 
       assertThat(isInDoubt(cluster)).as("no site is asked before the keeper is heard").isTrue();
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").body())
+          .contains("trusts issued tokens once");
+    }
+  }
+
+  @Test
+  void afterAPowerCutTheLastSiteIsHeardOrKnowinglyGivenUp() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      for (String node : List.of("a-1", "b-1", "c-1")) {
+        cluster.client(node).learnFloor();
+        cluster.stop(node);
+      }
+      cluster.restart("c-1");
+      restartLedgerHearing(cluster, "c");
+      cluster.restart("a-1");
+      await(() -> missingSites(cluster).size() == 1);
+      assertThat(cluster.http(cluster.leader(), "POST", RETIRE_B, "").body())
+          .contains("may be the last to know");
+      assertThat(isInDoubt(cluster)).isTrue();
+
+      assertThat(cluster.http(cluster.leader(), "POST", RETIRE_B, KNOWINGLY).statusCode())
+          .isEqualTo(200);
+      assertThat(isInDoubt(cluster)).isFalse();
+    }
+  }
+
+  @Test
+  void aSiteWithOtherWithdrawalsAndNoMarkOfThemKeepsTheLedgerInDoubt() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      AtomicLong digest = new AtomicLong(1);
+      cluster.client("a-1").witnessWithdrawals(digest::get, () -> true, () -> true);
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+      await(() -> missingSites(cluster).toString().equals("{}"));
+      assertThat(isInDoubt(cluster)).isTrue();
+
+      digest.set(0);
+      await(() -> !isInDoubt(cluster));
     }
   }
 

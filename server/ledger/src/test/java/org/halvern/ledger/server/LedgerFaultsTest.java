@@ -17,6 +17,7 @@ import java.util.Map;
 import org.halvern.ledger.SiteLog;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.testkit.Disks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

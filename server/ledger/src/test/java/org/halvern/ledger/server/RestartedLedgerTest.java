@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +28,7 @@ import org.halvern.ledger.RequestKey;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Seating;
+import org.halvern.testkit.Disks;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,6 +114,7 @@ class RestartedLedgerTest {
   void mostSitesMustKnowOfARevocationAndHalfVouchForTheTokens() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
       createToken(cluster);
+      cluster.client("b-1").learnFloor();
       cluster.stop("a-1");
       assertThat(revoke(cluster)).as("with one site and the gateway").isEqualTo(503);
       LEDGERS.forEach(cluster::stop);
@@ -352,6 +355,22 @@ class RestartedLedgerTest {
       IntSupplier status = missRevocationAtA(cluster);
       MoreFiles.deleteDirectoryContents(
           cluster.dataDir("b-1"), RecursiveDeleteOption.ALLOW_INSECURE);
+      cluster.restart("b-1");
+      cluster.restart("a-1");
+
+      assertNeverServed(status);
+    }
+  }
+
+  @Test
+  void aReplicaThatWasRolledBackDoesNotVouchForATokensStatus() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      await(() -> Files.exists(cluster.dataDir("b-1").resolve("issued-tokens")));
+      cluster.stop("b-1");
+      Map<Path, byte[]> disk = Disks.read(cluster.dataDir("b-1"));
+      cluster.restart("b-1");
+      IntSupplier status = missRevocationAtA(cluster);
+      Disks.rollBack(cluster.dataDir("b-1"), disk);
       cluster.restart("b-1");
       cluster.restart("a-1");
 

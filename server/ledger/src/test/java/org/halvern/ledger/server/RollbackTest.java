@@ -21,6 +21,7 @@ import org.halvern.ledger.SiteLog;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.SiteVersion;
 import org.halvern.replication.Replicas;
+import org.halvern.testkit.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +107,7 @@ class RollbackTest {
   @Test
   void whenEveryNodeIsRolledBackUnseenASiteIsMissingUntilTheRebuild() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      cluster.client("a-1").learnFloor();
       SiteLog b = cluster.site("b");
       b.write();
       LedgerCluster.LEDGERS.forEach(cluster::stop);

@@ -1,4 +1,4 @@
-package org.halvern.ledger.server;
+package org.halvern.testkit;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** What happens to the data folders of stopped nodes. */
-final class Disks {
+public final class Disks {
   private Disks() {}
 
-  static Map<Path, byte[]> read(Path folder) throws IOException {
+  public static Map<Path, byte[]> read(Path folder) throws IOException {
     Map<Path, byte[]> files = new HashMap<>();
     try (Stream<Path> all = Files.walk(folder)) {
       for (Path file : all.filter(Files::isRegularFile).toList()) {
@@ -24,12 +24,12 @@ final class Disks {
   }
 
   /** Files that are still there are rewritten in place, as a restore from a backup may do. */
-  static void overwrite(Path folder, Map<Path, byte[]> files) throws IOException {
+  public static void overwrite(Path folder, Map<Path, byte[]> files) throws IOException {
     putBack(folder, files, Set.of());
   }
 
   /** As a volume snapshot does it: the file by which a replica knows a copy is left as it was. */
-  static void rollBack(Path folder, Map<Path, byte[]> files) throws IOException {
+  public static void rollBack(Path folder, Map<Path, byte[]> files) throws IOException {
     putBack(folder, files, Set.of(folder.resolve("replication/anchor")));
   }
 

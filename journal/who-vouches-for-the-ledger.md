@@ -1,0 +1,67 @@
+# Who vouches for a restarted ledger
+
+**Problem.** Most sites are told of a withdrawal or a revocation, so a restarted ledger trusted itself once half of the sites showed nothing that it lacked.
+A site whose volumes were rolled back with the ledger's shows nothing either. While the other sites that knew were silent, a withdrawn patient was listed again, and a revoked token worked.
+[We had left that](testing-withdrawals.md), since the running nodes hold just what they would after a power cut. But that shows only that both cases must get the same treatment, and the safe one is to wait.
+
+The argument was written before the code.
+
+## The rule
+
+A site's replica is *unbroken* once its running process has been shown its own list by a ledger that was sure. That is kept in memory alone, since any file can go back. A restarted or rebuilt ledger is sure once:
+
+1. most replicas of half of the sites are unbroken, and know nothing that it lacks; or
+2. every site that is not retired is heard, and has handed in whatever its list had beyond the ledger's.
+
+Sites that are added or retired in doubt still raise the half.
+
+## Why it is safe
+
+Assume only that a running process forgets nothing. An acknowledged act was synced on most replicas of most sites.
+
+*Rule 1.* The two sets share a site, and there a replica. If its process was running at the act, it has the act's mark. If it started later, it has a later mark and the list from a sure ledger, which by induction had the act.
+A ledger without the act lacks that mark, and is told to rebuild. In a rebuild, the site counts only if most of its replicas were unbroken when the rebuild began, so that its log has lost nothing, and only by a report of an unbroken one.
+
+*Rule 2.* If any site still knows, it is heard.
+
+*Nothing cheaper is safe.* Suppose that fewer than half are unbroken, and one site is silent. The others are a majority that includes the silent one. They may have been told, and all but that one rolled back.
+That holds for a network which has never withdrawn anyone too, since a rollback to before the first withdrawal looks the same. Only a record outside all of these disks could tell them apart.
+
+A new network has no unbroken site. There a site that has never reported counts, but only for the very process that founded the ledger. Before, it counted for any ledger, which a rollback to before its first start would have fooled.
+
+## What it costs
+
+Nothing changes while half of the sites run on through the ledger's restart, or when all come back. After a power cut of most sites *and* the ledger, with a site still down, answers were incomplete anyway.
+They now lack every site, on old snapshots too, and issued tokens are refused, which stops the feeds that use them. `admin.token` still writes. The way out is to start the site, or to retire it.
+
+## The other gaps
+
+| Gap | Now |
+| --- | --- |
+| The ledger is lost, a site is restored from an older backup, and the others that know are silent | A restore restarts the replicas, so rule 1 covers it. The file `fresh` is gone. |
+| The only counted site that knew has lost its mark, as when a replica was emptied | Likewise. If all sites are heard, the list outlives the marks: a site restored from a *newer* backup has the withdrawal and no mark. So rule 2 compares lists, and the ledger now takes entries with its own seal at any time. |
+| Sites that know are retired in doubt | That discards copies, so it is refused without `--lose-withdrawals`, and the audit trail says so. |
+| Without the ledger, half of the sites say whether a token may read a node's status | The same two rules. |
+| A site lies | It cannot forge a seal. It can keep quiet about what it knows, which no rule can notice. |
+
+## When every copy is lost
+
+Say that the ledger has lost the act, and so have most replicas of each site that was told. Every quorum then holds what it would in a network where the act never happened, so any rule behaves alike in both. It either answers, or never answers again in a network that did nothing wrong.
+A lone replica that still has the mark and is silent changes nothing: waiting for it would let one dead node stop a network after each power cut, and acknowledged writes go the same way. It proves the loss when it returns.
+
+Each command on that road says so, and asks for the operator's own list:
+
+- `rebuild-ledger`, whenever rule 1 cannot hold, in its output and in the audit trail. It voids all tokens, so no researcher can ask before the admin has read that.
+- `retire-site`, as above.
+- `restore`, for a ledger whose volumes went back too.
+
+One road has no command: the volumes of the ledger and of all sites that knew are rolled back underneath them. Nothing inside a network can notice that its whole world went back.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Always wait for every site | Among 300 sites one is always down, and each restart of the ledger would stop all researchers. |
+| Tell every site before a withdrawal is acknowledged | Hiding must work with a site down, and the heard half could still have gone back. |
+| Compare the machine's boot id, or a clock | A volume can be swapped under a stopped node with no reboot, and a power cut ages the files as a rollback does. |
+| Keep the half for a ledger that knows of no withdrawal | That is the very ledger that has lost the first one. |

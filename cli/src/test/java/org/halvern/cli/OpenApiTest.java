@@ -128,7 +128,7 @@ class OpenApiTest {
     Map<String, Object> query = Map.of("query", "\"x\"", "timeoutMs", 3000, "waitMs", 1);
     assertThat(call(503, "gateway", "POST", "/v1/queries", query).has("missingSites")).isTrue();
     assertThat(call(503, "gateway", "POST", "/v1/cohorts", query).has("missingSites")).isTrue();
-    call(200, "ledger", "POST", "/v1/admin/sites/b/retire", null);
+    call(200, "ledger", "POST", "/v1/admin/sites/b/retire", Map.of("loseWithdrawals", false));
     call(200, "ledger", "GET", "/v1/admin/backup", null);
     call(200, "ledger", "POST", "/v1/admin/rebuild/allow", null);
     call(200, "ledger", "POST", "/v1/admin/rebuild", Map.of("voidTokens", true));

@@ -69,7 +69,7 @@ final class RolledBackWithdrawalTest {
     }
   }
 
-  private static void killAll() throws IOException {
+  private static void killAll() throws IOException, InterruptedException {
     CLUSTER.kill(CLUSTER.config().nodes());
   }
 

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.Objects;
 import org.halvern.cli.admin.AcceptLossCommand;
 import org.halvern.cli.admin.AddSiteCommand;
 import org.halvern.cli.admin.ArchiveAuditCommand;
@@ -40,6 +39,7 @@ import org.halvern.cli.query.CohortCommand;
 import org.halvern.cli.query.DefinitionsCommand;
 import org.halvern.cli.query.QueryCommand;
 import org.halvern.cli.query.VerifyCommand;
+import org.halvern.node.ThisRelease;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -164,8 +164,7 @@ public final class Halvern {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Halvern.class.getPackage().getImplementationVersion();
-      return new String[] {"halvern " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"halvern " + ThisRelease.NAME};
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.halvern.language.LaggingSites;
@@ -78,7 +79,27 @@ public record ClusterHealth(List<NodeReport> reports) {
               .formatted(
                   apart.size() == 1 ? "site" : "each of the sites", String.join(", ", apart)));
     }
+    mixedReleases().ifPresent(notes::add);
     return notes;
+  }
+
+  private Optional<String> mixedReleases() {
+    Map<String, List<NodeReport>> nodesByRelease = new TreeMap<>();
+    for (NodeReport report : inNetwork()) {
+      report
+          .release()
+          .ifPresent(
+              release ->
+                  nodesByRelease.computeIfAbsent(release, _ -> new ArrayList<>()).add(report));
+    }
+    if (nodesByRelease.size() < 2) {
+      return Optional.empty();
+    }
+    List<String> releases = new ArrayList<>();
+    nodesByRelease.forEach((release, nodes) -> releases.add(release + " on " + names(nodes)));
+    return Optional.of(
+        "Releases are mixed: %s. Upgrade the sites first, then the gateways, and the ledger last."
+            .formatted(String.join("; ", releases)));
   }
 
   boolean refusesToken() {

@@ -76,6 +76,10 @@ public record NodeReport(
     return said.path("retiredSites").valueStream().map(JsonNode::asText);
   }
 
+  Optional<String> release() {
+    return Optional.ofNullable(said.path("release").textValue());
+  }
+
   public boolean leader() {
     return said.path("leader").asBoolean();
   }

@@ -83,6 +83,19 @@ class VerdictTest {
     assertThat(health.problems()).singleElement().asString().startsWith("a-1, a-2, a-3: retired");
   }
 
+  @Test
+  void mixedReleasesAreNamedAndAreNoProblem() throws IOException {
+    ClusterHealth health = health(Map.of());
+    health.reports().forEach(report -> ((ObjectNode) report.said()).put("release", "0.4.0"));
+    assertThat(health.notes()).isEmpty();
+
+    health.reports().stream()
+        .filter(report -> report.node().name().equals("a-2"))
+        .forEach(report -> ((ObjectNode) report.said()).put("release", "0.5.0"));
+    assertThat(health.notes()).singleElement().asString().contains("0.4.0 on ", "; 0.5.0 on a-2.");
+    assertThat(health.problems()).isEmpty();
+  }
+
   private static ClusterHealth health(Map<String, Problem> problems) throws IOException {
     var layout = new Layout((_, _) -> List.of(HostConfig.loopback()), _ -> 1, Path.of("data"));
     List<NodeConfig> nodes = layout.cluster(new Layout.Shape(List.of("a"), 3, 3, 2), false).nodes();

@@ -58,6 +58,7 @@ import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.rpc.Transport;
+import org.halvern.node.summaries.Pong;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
@@ -208,7 +209,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   private void startReplica(NodeConfig node) throws IOException {
     RpcServer server = new RpcServer(transport, node, () -> config);
     SiteMatcher matcher = new SiteMatcher(node.requireSite());
-    server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
+    server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(new Pong(true)));
     server.handleBlocking(
         SiteCalls.SUMMARIZE, (asked, call) -> summarize(node.name(), matcher, asked, call));
     server.handleBlocking(
@@ -245,6 +246,23 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   void stopSite(String site) {
     config.replicas(site).forEach(node -> stopReplica(node.name()));
+  }
+
+  /** In the gateway's place, a node answers pings as one of that release. Returns their count. */
+  AtomicInteger upgrade(String gateway, String release) throws IOException {
+    NodeConfig node = gateway(gateway).self();
+    gateways.remove(gateway).close();
+    AtomicInteger pings = new AtomicInteger();
+    RpcServer server = new RpcServer(transport, node, () -> config);
+    server.handleBlocking(
+        SiteCalls.PING,
+        (_, _) -> {
+          pings.incrementAndGet();
+          return new Pong(true, release);
+        });
+    server.start();
+    replicas.put(gateway, server);
+    return pings;
   }
 
   Node gateway(String name) {

@@ -21,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.halvern.gateway.FakeCluster.Reply;
 import org.halvern.gateway.flow.FlowSettings;
+import org.halvern.gateway.run.PartService;
+import org.halvern.gateway.wire.PartCall;
 import org.halvern.model.Refusal;
+import org.halvern.node.ThisRelease;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.reference.Reference;
@@ -138,6 +141,34 @@ class GatewayTest {
 
   private double shares(String outcome) {
     return metrics.counter("halvern.gateway.remote.shares", "outcome", outcome).count();
+  }
+
+  @Test
+  void aGatewayOfAnotherReleaseIsGivenNoPart() throws Exception {
+    awaitSecondGateway();
+    var pings = cluster.upgrade("gateway-2", "next");
+    await(() -> pings.get() > 1);
+    double reassignedBefore = shares("reassigned");
+    for (int i = 0; i < 10; i++) {
+      assertExact(members());
+    }
+    assertThat(shares("reassigned")).isEqualTo(reassignedBefore);
+  }
+
+  @Test
+  void aPartOfAnotherReleaseIsDeclined() throws IOException {
+    awaitSecondGateway();
+    var part = PartCall.newBuilder().setRelease("next").build();
+    var helper = cluster.gateway("gateway-2").self();
+    Duration limit = Duration.ofSeconds(30);
+    assertThat(
+            cluster
+                .gateway("gateway-1")
+                .rpcClient()
+                .callDirect(helper, PartService.MERGE, part, limit))
+        .failsWithin(limit)
+        .withThrowableThat()
+        .withMessageContaining("this gateway runs release " + ThisRelease.NAME);
   }
 
   @Test

@@ -85,6 +85,7 @@ final class StatusRoutes {
     if (site != null) {
       body.put("site", site);
     }
+    body.put("release", ThisRelease.NAME);
     body.put("pid", process.pid());
     body.put("state", now.state().label());
     body.put("ready", now.isReady());

@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.model.Envelope;
+import org.halvern.node.ThisRelease;
 import org.halvern.replication.files.Checksums;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.files.MarkHistory;
@@ -25,6 +28,24 @@ import org.junit.jupiter.api.io.TempDir;
 /** Pins what is stored, and checks the reader of Ratis's log against what Ratis writes. */
 class FormatTest {
   @TempDir Path root;
+
+  @Test
+  void everyAnswerToASurveyStatesTheRelease() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, TestGroup.TINY)) {
+      Set<String> stated = ConcurrentHashMap.newKeySet();
+      group.network.changeReply =
+          reply -> {
+            if (reply.hasStanding()) {
+              stated.add(reply.getStanding().getRelease());
+            }
+            return reply;
+          };
+      group.kill(group.nodes);
+      group.start(group.nodes);
+      group.write(1);
+      assertThat(stated).containsExactly(ThisRelease.NAME);
+    }
+  }
 
   @Test
   void aHashDependsOnEveryTenureBeforeIt() {

@@ -1019,7 +1019,7 @@ paths:
               schema:
                 type: object
                 additionalProperties: true
-                required: [name, cluster, role, pid, state, leader, problems, cpuMillis]
+                required: [name, cluster, role, release, pid, state, leader, problems, cpuMillis]
                 properties:
                   name: {type: string}
                   cluster: {type: string}
@@ -1040,6 +1040,7 @@ paths:
                         cause: {type: string}
                         effect: {enum: [none, stops_node, stops_writes, stops_queries]}
                   cpuMillis: {type: integer}
+                  release: {type: string, description: Of the running process.}
         default: {$ref: "#/components/responses/Error"}
   /v1/sign-in:
     get:

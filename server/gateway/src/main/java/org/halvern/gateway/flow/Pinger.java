@@ -7,7 +7,7 @@ import org.halvern.node.config.NodeConfig;
 @FunctionalInterface
 public interface Pinger {
   /**
-   * Gives whether the node serves.
+   * Gives whether the node serves this gateway. A gateway of another release does not.
    *
    * @param afresh over a new connection, which replaces any silent ones if it works
    */

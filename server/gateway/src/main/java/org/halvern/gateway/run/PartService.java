@@ -25,10 +25,12 @@ import org.halvern.model.Snapshot;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
+import org.halvern.node.ThisRelease;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcMethod;
+import org.halvern.node.summaries.Pong;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.VersionWanted;
 import org.halvern.node.work.MemoryBudget;
@@ -42,7 +44,7 @@ import org.halvern.node.work.Priority;
 public record PartService(
     Merger merger, Directories directories, MemoryBudget budget, int pieceBytes) {
   /** Its notes are {@link #NEWS}, and its reply is the findings' last piece. */
-  static final RpcMethod<PartCall, byte[]> MERGE =
+  public static final RpcMethod<PartCall, byte[]> MERGE =
       RpcMethod.unary(
           "gateway.v4/Merge", Codec.sharing(PartCall.parser()), Codec.BYTES, Role.GATEWAY);
 
@@ -59,7 +61,8 @@ public record PartService(
 
   public void serve(NodeContext node) {
     node.rpcServer()
-        .handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(node.isWarm()));
+        .handle(
+            SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(new Pong(node.isWarm())));
     node.rpcServer().handleBlocking(MERGE, this::merge);
   }
 
@@ -68,6 +71,7 @@ public record PartService(
     Withdrawals.Id withdrawals = snapshot.directory().withdrawals();
     PartCall.Builder call =
         PartCall.newBuilder()
+            .setRelease(ThisRelease.NAME)
             .setSnapshotId(snapshot.id())
             .setSnapshotSequence(snapshot.sequence())
             .setVocabularyVersion(snapshot.vocabularyVersion())
@@ -118,6 +122,10 @@ public record PartService(
   }
 
   private byte[] merge(PartCall asked, RpcCall call) throws InvalidProtocolBufferException {
+    // The caller may not have pinged this gateway since either of them started.
+    if (!asked.getRelease().equals(ThisRelease.NAME)) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, "this gateway runs release " + ThisRelease.NAME);
+    }
     try (MemoryBudget.Account memory = budget.open()) {
       memory.charge(HEAP_PER_PLAN_BYTE * planBytes(asked));
       return merge(asked, call, bytes -> memory.charge(HEAP_PER_MEMBER_BYTE * bytes));

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.gateway.flow.Pinger;
 import org.halvern.node.NodeContext;
+import org.halvern.node.ThisRelease;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.RpcMethod;
+import org.halvern.node.summaries.Pong;
 import org.halvern.node.summaries.SiteCalls;
 
 public record RpcPinger(RpcClient rpc) implements Pinger {
@@ -39,7 +41,7 @@ public record RpcPinger(RpcClient rpc) implements Pinger {
     CompletableFuture<?>[] pongs =
         replicas.stream()
             .map(replica -> rpc.callDirect(replica, SiteCalls.PING, new byte[0], SITE_TIMEOUT))
-            .map(pong -> pong.thenApply(serves -> serves && any.complete(true)))
+            .map(pong -> pong.thenApply(reply -> reply.serves() && any.complete(true)))
             .toArray(CompletableFuture<?>[]::new);
     var _ = CompletableFuture.allOf(pongs).whenComplete((_, _) -> any.complete(false));
     return any;
@@ -52,10 +54,20 @@ public record RpcPinger(RpcClient rpc) implements Pinger {
 
   @Override
   public CompletableFuture<Boolean> ping(NodeConfig node, boolean afresh) {
+    return call(node, afresh).thenApply(pong -> servesThisGateway(node, pong));
+  }
+
+  /** A site answers in the version that it was asked in, but a gateway merges by its own rules. */
+  private static boolean servesThisGateway(NodeConfig node, Pong pong) {
+    return pong.serves()
+        && (node.role() != Role.GATEWAY || pong.release().equals(ThisRelease.NAME));
+  }
+
+  private CompletableFuture<Pong> call(NodeConfig node, boolean afresh) {
     if (!afresh) {
       return rpc.callDirect(node, SiteCalls.PING, new byte[0], TIMEOUT);
     }
-    CompletableFuture<Boolean> pong = rpc.callAfresh(node, SiteCalls.PING, new byte[0], TIMEOUT);
+    CompletableFuture<Pong> pong = rpc.callAfresh(node, SiteCalls.PING, new byte[0], TIMEOUT);
     var _ = pong.thenRun(() -> rpc.dropSilentConnections(node));
     return pong;
   }

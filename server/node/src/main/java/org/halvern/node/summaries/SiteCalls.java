@@ -23,10 +23,10 @@ public final class SiteCalls {
 
   /**
    * Answered ahead of all work, so it tells a busy replica from a stopped one. The request is
-   * empty, and the reply is one byte: whether the replica serves reads.
+   * empty. Gateways answer it too.
    */
-  public static final RpcMethod<byte[], Boolean> PING =
-      RpcMethod.unary("summaries.v3/Ping", Codec.BYTES, SERVES, Role.GATEWAY);
+  public static final RpcMethod<byte[], Pong> PING =
+      RpcMethod.unary("summaries.v3/Ping", Codec.BYTES, Pong.CODEC, Role.GATEWAY);
 
   /** How a replica refuses a version that it will never have, as after a loss was accepted. */
   public static final ErrorCode NEVER_HERE = ErrorCode.CONFLICT;

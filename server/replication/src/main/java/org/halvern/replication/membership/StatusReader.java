@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.node.Problem;
+import org.halvern.node.ThisRelease;
 import org.halvern.replication.ReplicaStatus;
 import org.halvern.replication.Seating;
 import org.halvern.replication.ratis.RatisMember;
@@ -85,11 +86,13 @@ record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obst
         !context.provenance().isProved() || !starter.isFoundEmpty()
             ? Standing.Kind.STARTING
             : context.identity().mayFound() ? Standing.Kind.FOUNDER : Standing.Kind.EMPTY;
-    return starter
-        .member()
-        .filter(_ -> context.provenance().isProved())
-        .map(RatisMember::standing)
-        .orElseGet(
-            () -> Standing.newBuilder().setKind(kind).setNode(context.peers().self()).build());
+    Standing standing =
+        starter
+            .member()
+            .filter(_ -> context.provenance().isProved())
+            .map(RatisMember::standing)
+            .orElseGet(
+                () -> Standing.newBuilder().setKind(kind).setNode(context.peers().self()).build());
+    return standing.toBuilder().setRelease(ThisRelease.NAME).build();
   }
 }

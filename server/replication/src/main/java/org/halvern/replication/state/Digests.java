@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.node.Deadline;
 import org.halvern.node.Problem;
+import org.halvern.node.ThisRelease;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.ReplicatedState;
 import org.halvern.replication.peers.Peers;
@@ -72,7 +73,12 @@ public final class Digests {
 
   /** Takes note of a node's digest, and returns this replica's. */
   public synchronized DigestAt hear(String node, DigestAt digest) {
-    newest.put(node, digest);
+    // Another release may hash the same contents otherwise, and must not outvote this one.
+    if (digest.getRelease().equals(ThisRelease.NAME)) {
+      newest.put(node, digest);
+    } else {
+      newest.remove(node);
+    }
     List<String> differing = differing();
     boolean outvoted =
         differing.size() >= peers.majority()
@@ -111,7 +117,12 @@ public final class Digests {
 
   private void share(long index, ReplicatedState.Digest frozen) {
     try (frozen) {
-      DigestAt own = DigestAt.newBuilder().setIndex(index).setDigest(frozen.compute()).build();
+      DigestAt own =
+          DigestAt.newBuilder()
+              .setIndex(index)
+              .setDigest(frozen.compute())
+              .setRelease(ThisRelease.NAME)
+              .build();
       var _ = hear(peers.self(), own);
       PeerRequest request = PeerRequest.newBuilder().setDigest(own).build();
       for (String node : peers.others()) {

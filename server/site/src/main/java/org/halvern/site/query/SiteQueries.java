@@ -27,6 +27,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.node.NodeContext;
 import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.summaries.Pong;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
@@ -102,7 +103,8 @@ public final class SiteQueries implements AutoCloseable {
     node.rpcServer()
         .handle(
             SiteCalls.PING,
-            (_, _) -> CompletableFuture.completedFuture(views.isServing() && node.isWarm()));
+            (_, _) ->
+                CompletableFuture.completedFuture(new Pong(views.isServing() && node.isWarm())));
     node.rpcServer().handleBlocking(SiteCalls.SUMMARIZE, queries.callThreads, queries::answer);
     return queries;
   }

@@ -1,0 +1,8 @@
+package org.halvern.node;
+
+/** The release that this code is. Nodes state it to each other, so that releases can be mixed. */
+public final class ThisRelease {
+  public static final String NAME = "0.4.0";
+
+  private ThisRelease() {}
+}

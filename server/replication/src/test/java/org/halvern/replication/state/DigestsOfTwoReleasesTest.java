@@ -1,0 +1,44 @@
+package org.halvern.replication.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.node.ThisRelease;
+import org.halvern.replication.peers.Peers;
+import org.halvern.replication.wire.DigestAt;
+import org.halvern.replication.wire.PeerReply;
+import org.halvern.replication.wire.PeerRequest;
+import org.junit.jupiter.api.Test;
+
+class DigestsOfTwoReleasesTest {
+  private record SilentPeers(String self, List<String> group) implements Peers {
+    @Override
+    public void serve(Handler handler) {}
+
+    @Override
+    public CompletableFuture<PeerReply> send(String node, PeerRequest request, Duration timeout) {
+      return new CompletableFuture<>();
+    }
+  }
+
+  @Test
+  void areNotCompared() {
+    var signals = new SupervisorSignals();
+    var peers = new SilentPeers("a", List.of("a", "b", "c"));
+    var digests = new Digests(peers, /* provenance= */ null, signals, Duration.ofHours(1));
+    digests.hear("a", digest(1, ThisRelease.NAME));
+    digests.hear("b", digest(2, ThisRelease.NAME));
+    assertThat(digests.problem()).isPresent();
+
+    digests.hear("b", digest(2, "next"));
+    assertThat(digests.problem()).isEmpty();
+    digests.hear("c", digest(2, "next"));
+    assertThat(signals.distrusted()).isEmpty();
+  }
+
+  private static DigestAt digest(long hash, String release) {
+    return DigestAt.newBuilder().setIndex(7).setDigest(hash).setRelease(release).build();
+  }
+}

@@ -141,9 +141,12 @@ final class Checker {
       histories.forEach(
           patients,
           (history, patient) -> {
-            for (Check check : checks) {
-              check.examine(patient, history, number -> visibility(number, check.outcome()));
-            }
+            // In parallel, or one core would work on a chronic patient long after the rest.
+            checks.parallelStream()
+                .forEach(
+                    check ->
+                        check.examine(
+                            patient, history, number -> visibility(number, check.outcome())));
             stage.add(1);
           });
     }

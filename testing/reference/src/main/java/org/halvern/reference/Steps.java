@@ -22,7 +22,7 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 
-/** The matches of steps, and the guards that need only one of them. Each tries every pair. */
+/** The matches of steps, and the guards that need only one of them. */
 final class Steps {
   private final Timeline timeline;
   private final Function<Pattern, Stream<StepMatch>> entries;
@@ -142,9 +142,8 @@ final class Steps {
       case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).plus(seconds));
       case Exit.SpanEnd(Pattern spans) -> holding(spans, entry.from()).map(StepMatch::to);
       case Exit.Next(Pattern term) ->
-          rows(term, Guard.Tally.INSTANTS).stream()
+          after(entry.start() - 1, rows(term, Guard.Tally.INSTANTS)).stream()
               .map(StepMatch::from)
-              .filter(next -> next.time() >= entry.start())
               .findFirst();
     };
   }
@@ -221,8 +220,30 @@ final class Steps {
     return rows.subList(first, rows.size());
   }
 
+  /**
+   * The term's rows, without some that no window can hold. They are in order of time, which is all
+   * that a window on their starts compares, unless it is measured from a date end.
+   */
+  private List<StepMatch> near(Guard.Counted guard, StepMatch step) {
+    List<StepMatch> rows = rows(guard.term(), guard.tally());
+    for (Guard.Window window : guard.windows()) {
+      Moment from = step.at(window.from());
+      if (window.edge() == Anchor.START && !from.isDateEnd()) {
+        Range offsets = window.offsets();
+        if (offsets.min() > -FOREVER) {
+          rows = after(from.plus(offsets.min()).time() - 1, rows);
+        }
+        if (offsets.max() < FOREVER) {
+          rows = rows.subList(0, rows.size() - after(from.plus(offsets.max()).time(), rows).size());
+        }
+      }
+    }
+    return rows;
+  }
+
+  /** It stops at one past the guard's limit, since more change no verdict. */
   private long count(Guard.Counted guard, StepMatch step) {
-    Stream<StepMatch> found = rows(guard.term(), guard.tally()).stream();
+    Stream<StepMatch> found = near(guard, step).stream();
     for (Guard.Window window : guard.windows()) {
       found =
           found.filter(
@@ -244,14 +265,16 @@ final class Steps {
                       && row.from().isAtOrBefore(span.to())
                       && (!clip.wholly() || row.to().isAtOrBefore(span.to())));
     }
-    return switch (guard.tally()) {
-      case EVENTS -> found.count();
-      case INSTANTS -> found.map(StepMatch::start).distinct().count();
-      case CODES -> found.map(StepMatch::code).distinct().count();
-      case CONCEPTS -> found.map(StepMatch::concept).distinct().count();
-      case DATES -> found.map(StepMatch::date).distinct().count();
-      case SITES -> found.map(StepMatch::site).distinct().count();
-    };
+    Stream<?> counted =
+        switch (guard.tally()) {
+          case EVENTS -> found;
+          case INSTANTS -> found.map(StepMatch::start).distinct();
+          case CODES -> found.map(StepMatch::code).distinct();
+          case CONCEPTS -> found.map(StepMatch::concept).distinct();
+          case DATES -> found.map(StepMatch::date).distinct();
+          case SITES -> found.map(StepMatch::site).distinct();
+        };
+    return counted.limit(guard.count().limit() + 1L).count();
   }
 
   private static boolean lies(StepMatch row, Guard.Where where, StepMatch step) {

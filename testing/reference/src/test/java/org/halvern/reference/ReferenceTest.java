@@ -89,6 +89,16 @@ class ReferenceTest {
         .hasValue(2 * 3_600);
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void finishesCountsOfEventsOnADensePatient() {
+    List<Event> events = densePatient();
+    assertThat(index("\"*\" AND AT LEAST 50 CODES OF \"*\" WITHIN 3 DAYS BEFORE IT", events))
+        .hasValue(50 * 3_600);
+    assertThat(index("\"*\" AND AT MOST 2 EVENTS OF \"*\" EVER AFTER IT", events))
+        .hasValue((DENSE_EVENTS - 3) * 3_600L);
+  }
+
   private static List<Event> densePatient() {
     List<Event> events = new ArrayList<>();
     for (int hour = 0; hour < DENSE_EVENTS; hour++) {

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What turn and omop-turn share. They set $halvern to the launcher that is timed.
+# What the turns share. They set $halvern to the launcher that is timed.
 
 scratch=$(mktemp -d)
 dir=$scratch/cluster
@@ -11,7 +11,15 @@ remove_cluster() {
   [ ! -d "$dir" ] || on down >/dev/null
   rm -rf "$dir"
 }
-trap 'remove_cluster; rm -rf "$scratch"' EXIT
+
+finish() {
+  [ "$1" -eq 0 ] || echo "FAILED after: ${figures[*]}" >&2
+  remove_cluster
+  rm -rf "$scratch"
+}
+exec 3>&2 # A signal may come while a step's errors go to its file.
+trap 'finish $? 2>&3' EXIT
+trap 'exit 1' INT TERM
 
 # quietly COMMAND...: shows its errors only if it fails.
 quietly() {

@@ -12,11 +12,12 @@ import org.halvern.cli.Run;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Looks for erased patients in the rows that the loading command keeps. */
 final class ErasedKeptRowsTest {
@@ -76,7 +77,6 @@ final class ErasedKeptRowsTest {
   }
 
   @Test
-  @KnownBug("this load lacks their rows")
   void anErasedPatientsCorrectionStopsNoDelta() throws IOException {
     run("load", "--site", "a", "--source", "ward", conditions("1,8001,2020", "2,8002,2020"));
     String row =
@@ -93,6 +93,57 @@ final class ErasedKeptRowsTest {
     run("withdraw", "--erase", "8001");
 
     run("load", "--site", "a", "--source", "ward", "--add", conditions("3,8001,2021"));
+    assertThat(run("query", "--members", "\"LOCAL:5\"").out())
+        .contains("8002")
+        .doesNotContain("8001");
+  }
+
+  /** Either record may have the link, and may name the other by its id or by an identifier. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aMergeKeepsNoErasedPseudonymAndCanStillBeUndone(boolean oldLinks, boolean byId)
+      throws IOException {
+    String source = "merge-" + oldLinks + "-" + byId;
+    String old = "former-" + source;
+    String gone = "secret-" + source;
+    String code = "\"SNOMED:38341003\"";
+
+    load(
+        source,
+        patient(old, 1, oldLinks ? link("replaced-by", gone, byId) : ""),
+        patient(gone, 1, oldLinks ? "" : link("replaces", old, byId)),
+        patient("kin-" + source, 1, link("seealso", gone, true)));
+
+    run("withdraw", "--erase", gone);
+    for (String id : List.of("early", "late")) {
+      load(source, condition(id, "'reference':'Patient/" + old + "'"));
+      assertThat(kept(source)).doesNotContain(gone, "38341003");
+      assertThat(run("query", "--members", code).out()).doesNotContain(source, "erased");
+    }
+
+    load(source, patient(oldLinks ? old : gone, 2, ""));
+    load(
+        source,
+        condition("own", "'reference':'Patient/" + old + "'"),
+        "{'resourceType':'Bundle','type':'transaction','entry':[{'request':"
+            + "{'method':'DELETE','url':'Patient/%s'}}]}".formatted(gone));
+    assertThat(kept(source)).doesNotContain(gone);
+    assertThat(run("query", "--members", code).out()).contains(old);
+    run("unload", "--site", "a", "--source", source);
+  }
+
+  private static String patient(String id, int version, String link) {
+    return ("{'resourceType':'Patient','id':'%s','meta':{'versionId':'%d'},"
+            + "'identifier':[{'system':'s','value':'%1$s'}],'link':[%3$s]}")
+        .formatted(id, version, link);
+  }
+
+  private static String link(String type, String other, boolean byId) {
+    String target =
+        byId
+            ? "'reference':'Patient/" + other + "'"
+            : "'identifier':{'system':'s','value':'" + other + "'}";
+    return "{'type':'%s','other':{%s}}".formatted(type, target);
   }
 
   /** Each row is a key, a person and a year. */
@@ -136,13 +187,19 @@ final class ErasedKeptRowsTest {
           owner -> {
             for (KeptRow row : store.rowsOf(owner)) {
               synchronized (text) {
-                text.append(new String(row.body(), ISO_8859_1));
+                text.append(row.key())
+                    .append(row.refers())
+                    .append(new String(row.body(), ISO_8859_1));
               }
             }
           });
       kept.drop(store.change());
     }
     return text.toString();
+  }
+
+  private static void load(String source, String... lines) throws IOException {
+    run("load", "--site", "a", "--source", source, resources(lines));
   }
 
   private static Run run(Object... words) {

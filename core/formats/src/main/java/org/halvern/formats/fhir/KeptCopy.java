@@ -111,14 +111,24 @@ record KeptCopy(KeptRow row) {
     return new KeptCopy(new KeptRow(row.table(), row.key(), row.refers(), body));
   }
 
-  /** Itself, if the resource has no other elements. */
-  KeptCopy withOnly(List<String> elements) {
-    ObjectNode rest = resource().retain(elements);
-    if (rest.equals(resource())) {
+  /** This version with other content. Itself, if that is the same. */
+  KeptCopy with(ObjectNode content) {
+    if (content.equals(resource())) {
       return this;
     }
-    byte[] body = Bytes.concat(Arrays.copyOf(row.body(), JSON_AT), rest.toString().getBytes(UTF_8));
-    return new KeptCopy(new KeptRow(row.table(), row.key(), row.refers(), body));
+    byte[] body =
+        Bytes.concat(Arrays.copyOf(row.body(), JSON_AT), content.toString().getBytes(UTF_8));
+    return new KeptCopy(new KeptRow(row.table(), row.key(), new Ties(content).all(), body));
+  }
+
+  /** This Patient, or its deletion, under the key that an erasure gives it. */
+  KeptCopy underStandIn() {
+    return new KeptCopy(new KeptRow(row.table(), StandIn.of(row.key()), row.refers(), row.body()));
+  }
+
+  /** Itself under each key that an earlier version may be kept by. */
+  List<KeptCopy> underEachKey() {
+    return type().equals("Patient") ? List.of(this, underStandIn()) : List.of(this);
   }
 
   ObjectNode resource() {

@@ -144,8 +144,10 @@ final class Overlay implements AutoCloseable {
       } else {
         noteNew(owner, sent);
         if (!sent.key().isEmpty()) {
-          newKeys.addKey(sent.type(), sent.row().key());
-          ownerOfNewKey.put(sent.key(), number);
+          for (KeptCopy keyed : sent.underEachKey()) {
+            newKeys.addKey(keyed.type(), keyed.row().key());
+            ownerOfNewKey.put(keyed.key(), number);
+          }
           mayHaveGone.add(sent.type(), succession.mayHaveGone(sent) ? 1 : 0);
         }
       }
@@ -240,7 +242,11 @@ final class Overlay implements AutoCloseable {
     Map<String, Map<String, List<KeptCopy>>> edits = new HashMap<>();
     for (String owner : byNewOwner.keySet()) {
       Map<String, KeptCopy> present = new HashMap<>();
-      KeptCopy.among(store.rowsOf(owner)).forEach(copy -> present.put(copy.key(), copy));
+      for (KeptCopy copy : KeptCopy.among(store.rowsOf(owner))) {
+        if (!StandIn.isOne(copy.row().key())) {
+          copy.underEachKey().forEach(keyed -> present.put(keyed.key(), copy));
+        }
+      }
       for (Moved moved : byNewOwner.get(owner)) {
         KeptCopy kept = moved.kept;
         KeptCopy sent = present.get(kept.key());
@@ -257,7 +263,7 @@ final class Overlay implements AutoCloseable {
         boolean stays = chosen.equals(kept);
         edits
             .computeIfAbsent(owner, _ -> new HashMap<>())
-            .put(kept.key(), stays ? List.of() : List.of(chosen));
+            .put(sent.key(), stays ? List.of() : List.of(chosen));
         edits
             .computeIfAbsent(moved.owner, _ -> new HashMap<>())
             .put(kept.key(), stays ? List.of(kept) : List.of());

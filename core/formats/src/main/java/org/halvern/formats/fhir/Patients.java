@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -123,10 +124,20 @@ final class Patients {
 
   void declareMerges(Declared declared) {
     for (String id : Sets.union(successors.keySet(), claimants.keySet())) {
-      if (!survivor(id).equals(id)) {
+      if (!survivor(id).equals(id) && !StandIn.isOne(survivor(id))) {
         declared.merged(id, survivor(id));
       }
     }
+  }
+
+  /** The records on either side of a merge. */
+  Set<String> merged() {
+    Set<String> ids = new HashSet<>();
+    for (Map<String, String> links : List.of(successors, claimants)) {
+      ids.addAll(links.keySet());
+      ids.addAll(links.values());
+    }
+    return ids;
   }
 
   /** The record into which this one was merged, however many times over; or else itself. */

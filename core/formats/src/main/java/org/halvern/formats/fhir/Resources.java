@@ -137,7 +137,9 @@ final class Resources {
       addPatient(resource, exportTime, entry);
     }
     boolean lacksBirth =
-        ClinicalResources.statesAge(resource) && !patients.isInExport(subject.id());
+        ClinicalResources.statesAge(resource)
+            && !patients.isInExport(subject.id())
+            && !StandIn.isOne(subject.id());
     return new Converted(
         addParts(parts, resource, subject, entry), true, lacksBirth ? "Patient" : "");
   }
@@ -152,6 +154,9 @@ final class Resources {
   private Entry entry(JsonNode resource, String key, Subject subject) {
     String type = Elements.type(resource);
     var entry = new Entry(type, key, subject.id(), subject.problem());
+    if (StandIn.isOne(subject.id())) {
+      entry.skip("its patient was erased");
+    }
     String written =
         type.equals("Patient") ? key : FhirReference.of(Patients.subjectElement(resource)).id();
     if (!written.isEmpty() && !written.equals(subject.id())) {

@@ -24,6 +24,9 @@ final class Ties {
   /** Offered by a Patient that tells of a merge, so that an erasure can find all of those. */
   static final String LINKS = OFFERED + "merge";
 
+  /** Offered by a Patient's deletion, likewise. */
+  static final String DELETED_PATIENT = OFFERED + "deleted patient";
+
   /** Resources of nobody are spread over so many owners. */
   private static final int HEAPS = 1 << 12;
 
@@ -50,6 +53,8 @@ final class Ties {
       if (owner.isEmpty() && isHelper) {
         owner = HELPER + type + "/" + id;
       }
+    } else if (type.equals("Patient")) {
+      names.add(DELETED_PATIENT);
     }
     if (owner.isEmpty()) {
       owner = RowStore.shared("nobody " + Math.floorMod(id.hashCode(), HEAPS));
@@ -74,7 +79,7 @@ final class Ties {
   static boolean isPatient(String owner) {
     try {
       EventFields.check(ListedPatient.asEvent(owner));
-      return !RowStore.isShared(owner);
+      return !RowStore.isShared(owner) && !StandIn.isOne(owner);
     } catch (BadField _) {
       return false;
     }

@@ -75,7 +75,7 @@ record Trimmed(
         type,
         Elements.id(resource),
         names.owner(),
-        isStub ? List.of() : names.all(),
+        isStub && !resource.has(Bundles.DELETED) ? List.of() : names.all(),
         isStub,
         bytes.toByteArray());
   }

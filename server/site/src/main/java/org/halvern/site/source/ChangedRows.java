@@ -85,20 +85,21 @@ final class ChangedRows {
     }
     List<LeftRow> elsewhere = request.order().leftElsewhere();
     List<LeftRow> known = Stream.concat(corrected.keySet().stream(), elsewhere.stream()).toList();
-    ofNewEvents = new Suspects(request.site(), known);
-    ofDelta = new Suspects(request.site(), known);
+    ofNewEvents = suspectsOf(known);
+    ofDelta = suspectsOf(known);
     for (String site : request.order().kept().apartSince().keySet()) {
       ofSitesApart.put(
-          site,
-          new Suspects(
-              request.site(), elsewhere.stream().filter(row -> row.site().equals(site)).toList()));
+          site, suspectsOf(elsewhere.stream().filter(row -> row.site().equals(site)).toList()));
     }
     ofNewRows =
-        new Suspects(
-            request.site(),
+        suspectsOf(
             Stream.concat(old.stream(), elsewhere.stream().filter(LeftRow::isOfEarlierRelease))
                 .toList());
     hasUnknown = !old.isEmpty() || elsewhere.stream().anyMatch(LeftRow::isOfEarlierRelease);
+  }
+
+  private Suspects suspectsOf(List<LeftRow> rows) {
+    return new Suspects(request.site(), request.withdrawals(), rows);
   }
 
   private boolean isOfResources() {
@@ -184,6 +185,9 @@ final class ChangedRows {
 
   /** The site has the event at this place of the load under no id. Any thread may call it. */
   void noteNewRow(long place, Event event) {
+    if (request.withdrawals().erases(event.patient())) {
+      return;
+    }
     ofNewRows.noteNew(event);
     synchronized (newRows) {
       newRows.set(Math.toIntExact(place));

@@ -14,6 +14,7 @@ import org.halvern.formats.source.SourceNames;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
@@ -34,6 +35,7 @@ public final class LoadRequest {
   private final String name;
   private final Map<String, Source> sources;
   private final SiteNotes notes;
+  private final Withdrawals withdrawals;
   private final LoadOrder order;
   private final boolean seemsRepeated;
   private final Stops stops;
@@ -48,12 +50,14 @@ public final class LoadRequest {
       String name,
       Map<String, Source> sources,
       SiteNotes notes,
+      Withdrawals withdrawals,
       LoadOrder order,
       boolean seemsRepeated) {
     this.site = site;
     this.name = name;
     this.sources = sources;
     this.notes = notes;
+    this.withdrawals = withdrawals;
     this.order = order;
     this.seemsRepeated = seemsRepeated;
     stops = new Stops(order);
@@ -102,7 +106,8 @@ public final class LoadRequest {
   }
 
   public static LoadRequest plain(String site, boolean seemsRepeated) {
-    return new LoadRequest(site, "", Map.of(), new SiteNotes(), LoadOrder.PLAIN, seemsRepeated);
+    return new LoadRequest(
+        site, "", Map.of(), new SiteNotes(), Withdrawals.NONE, LoadOrder.PLAIN, seemsRepeated);
   }
 
   String site() {
@@ -119,6 +124,10 @@ public final class LoadRequest {
 
   SiteNotes notes() {
     return notes;
+  }
+
+  Withdrawals withdrawals() {
+    return withdrawals;
   }
 
   public LoadOrder order() {

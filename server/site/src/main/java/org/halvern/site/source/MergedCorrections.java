@@ -60,6 +60,7 @@ final class MergedCorrections {
   /** The record that lives on has a birth and a sex of its own. */
   private void consider(Event correction, NewestRows.Finder finder) {
     if (correction.deleted()
+        || request.withdrawals().erases(correction.patient())
         || (correction.code().startsWith(OF_THE_PERSON)
             && !correction.code().equals(Codes.DEATH))) {
       return;

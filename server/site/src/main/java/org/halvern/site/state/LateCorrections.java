@@ -20,6 +20,7 @@ import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
+import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
@@ -99,8 +100,8 @@ public final class LateCorrections {
   }
 
   /** Sets the load against rows that have left this site or another. Only once it is sealed. */
-  public Doubts doubtsOf(String site, List<LeftRow> rows) {
-    var suspects = new Suspects(site, rows);
+  public Doubts doubtsOf(String site, Withdrawals withdrawals, List<LeftRow> rows) {
+    var suspects = new Suspects(site, withdrawals, rows);
     Set<String> patients = suspects.patients();
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {

@@ -17,6 +17,7 @@ import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.Original;
 import org.halvern.model.Event;
+import org.halvern.model.Withdrawals;
 
 /** Names the events of a load that may be corrected rows in another form. Safe for many threads. */
 public final class Suspects {
@@ -26,13 +27,15 @@ public final class Suspects {
           .collect(Collectors.toUnmodifiableSet());
 
   private final String site;
+  private final Withdrawals withdrawals;
   private final Set<String> wanted;
 
   /** For each of the {@link LeftRow#keys}, a new event that has it. */
   private final Map<String, Event> newcomers = new ConcurrentHashMap<>();
 
-  public Suspects(String site, Collection<LeftRow> rows) {
+  public Suspects(String site, Withdrawals withdrawals, Collection<LeftRow> rows) {
     this.site = site;
+    this.withdrawals = withdrawals;
     wanted = rows.stream().flatMap(row -> row.keys().stream()).collect(Collectors.toSet());
   }
 
@@ -67,8 +70,9 @@ public final class Suspects {
     return wanted.stream().map(LeftRow::patientOf).collect(Collectors.toSet());
   }
 
+  /** An erased patient's event never counts, so it can double no correction. */
   public void noteNew(Event event) {
-    if (!wanted.isEmpty()) {
+    if (!wanted.isEmpty() && !withdrawals.erases(event.patient())) {
       LeftRow.keysOf(event).stream()
           .filter(wanted::contains)
           .forEach(key -> newcomers.putIfAbsent(key, event));

@@ -244,6 +244,7 @@ public final class BulkLoader {
             asked.source(),
             sources.all(),
             state.contents().notes(),
+            state.contents().withdrawals().list(),
             order,
             /* seemsRepeated= */ false);
     return load(request, change, admitted(site, sent), extent);
@@ -342,7 +343,9 @@ public final class BulkLoader {
   /** Sets a sealed load against rows that have left this site or another. */
   public Doubts doubtsOf(String site, long heldId, List<LeftRow> rows) {
     commits.catchUp();
-    return commits.lateCorrectionsOf(heldId).doubtsOf(site, rows);
+    return commits
+        .lateCorrectionsOf(heldId)
+        .doubtsOf(site, state.contents().withdrawals().list(), rows);
   }
 
   /** Drops a load that was held, and the names of the patients that only it had. */

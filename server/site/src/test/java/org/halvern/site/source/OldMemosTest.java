@@ -12,6 +12,7 @@ import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.Source;
 import org.halvern.site.state.SiteNotes;
 import org.halvern.storage.EventStore;
@@ -39,6 +40,7 @@ final class OldMemosTest {
             "fhir",
             Map.of("fhir", Source.newBuilder().setGeneration(1).build()),
             new SiteNotes(),
+            Withdrawals.NONE,
             order,
             false);
     List<String> removed = new ArrayList<>();

@@ -242,7 +242,7 @@ public final class HalvernClient implements AutoCloseable {
     String path =
         "/v1/export"
             + (snapshotId == null ? "" : "?snapshot=" + URLEncoder.encode(snapshotId, UTF_8));
-    String type = format == ExportFormat.CSV ? "text/csv" : EventStream.NEWEST_MEDIA_TYPE;
+    String type = format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM;
     HttpResponse<InputStream> response = calls.download(replicas(site), path, type);
     HttpHeaders headers = response.headers();
     return new Export(

@@ -58,9 +58,6 @@ import org.halvern.model.Event;
 public final class EventStream {
   public static final String MEDIA_TYPE = "application/x-halvern-events";
 
-  /** Asks for the newest version. A reader that names none gets the version of release 0.2. */
-  public static final String NEWEST_MEDIA_TYPE = MEDIA_TYPE + ";version=" + EventStream.VERSION;
-
   static final int MAGIC = 'H' << 24 | 'V' << 16 | 'E' << 8 | 'V';
 
   /** There is no 3, which one flipped bit would turn into an earlier version. */

@@ -73,16 +73,6 @@ public final class EventStreamWriter implements EventSink {
     this(output, EventStream.VERSION);
   }
 
-  /** Of the newest version that an HTTP request's {@code Accept} header asks for. */
-  public static EventStreamWriter accepted(String mediaTypes, OutputStream output)
-      throws IOException {
-    return new EventStreamWriter(
-        output,
-        mediaTypes.replace(" ", "").contains(EventStream.NEWEST_MEDIA_TYPE)
-            ? EventStream.VERSION
-            : EventStream.VERSION_WITHOUT_OFFSETS);
-  }
-
   /** For events with many tags. Only this release and later ones can read it. */
   public static EventStreamWriter ofDataSet(OutputStream output) throws IOException {
     return new EventStreamWriter(output, EventStream.VERSION_WITH_GUESSES);
@@ -170,8 +160,7 @@ public final class EventStreamWriter implements EventSink {
       flags |= EventStream.HAS_PATIENT;
     }
     End end = event.details().end();
-    if (frames.version > EventStream.VERSION_WITHOUT_OFFSETS
-        && (event.details().offset() != 0 || (end != null && end.offset() != 0))) {
+    if (event.details().offset() != 0 || (end != null && end.offset() != 0)) {
       flags |= EventStream.HAS_OFFSETS;
     }
     if (event.hasValue()) {

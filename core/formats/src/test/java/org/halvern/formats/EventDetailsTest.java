@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.model.Bound;
@@ -122,17 +123,15 @@ class EventDetailsTest {
   }
 
   @Test
-  void aReaderThatNamesNoVersionGetsTheSameEventsWithoutOffsets() throws IOException {
-    Event event = row("p,A,2024-01-10T20:00:00-05:00,,2024-01-11T10:00:00-05:00,");
-    var bytes = new ByteArrayOutputStream();
-    EventStreamWriter writer = EventStreamWriter.accepted(EventStream.MEDIA_TYPE, bytes);
-    writer.write(event);
-    writer.finish();
-    Event old = EventStream.decode(bytes.toByteArray()).getFirst();
-    assertThat(bytes.toByteArray()[Integer.BYTES]).isEqualTo((byte) 2);
-    assertThat(old.details().offset()).isZero();
-    assertThat(old.localDate()).isEqualTo(event.localDate());
-    assertThat(old.sameContent(event)).isTrue();
+  void readsVersion2AsRelease030WroteIt() throws IOException {
+    byte[] stream =
+        HexFormat.of()
+            .parseHex(
+                "48564556020000001a6e016502017000014180c60a940a000125810000000000000176fd1aa97c000000006e47e21e");
+    assertThat(stream[Integer.BYTES]).isEqualTo((byte) 2);
+    assertThat(EventStream.decode(stream))
+        .containsExactly(
+            new Event("e", 2, false, "p", "A", 86_400, 6.5, "%", Details.NONE.withVisit("v")));
   }
 
   @Test

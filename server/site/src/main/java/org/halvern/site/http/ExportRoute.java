@@ -35,7 +35,6 @@ import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
-import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/export}: the site's live events at a snapshot. While the ledger can give none that
@@ -87,7 +86,7 @@ public final class ExportRoute {
             StreamedReply.send(
                 request,
                 binary ? EventStream.MEDIA_TYPE : "text/csv; charset=utf-8",
-                out -> send(view, out, binary ? accepted : null));
+                out -> send(view, out, binary));
             return true;
           } catch (CorruptStoreException e) {
             views.reportDamage(e);
@@ -155,10 +154,9 @@ public final class ExportRoute {
     }
   }
 
-  private static void send(StoreView view, OutputStream output, @Nullable String binaryTypes)
-      throws IOException {
-    if (binaryTypes != null) {
-      EventStreamWriter stream = EventStreamWriter.accepted(binaryTypes, output);
+  private static void send(StoreView view, OutputStream output, boolean binary) throws IOException {
+    if (binary) {
+      var stream = new EventStreamWriter(output);
       copy(view, stream);
       stream.finish();
     } else {

@@ -21,7 +21,7 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededNotice;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.AfterEach;
@@ -231,7 +231,7 @@ final class CorrectedRowsTest {
         EventFields.of("cBBBBBBBBBBBBBB " + old.id(), 1, "p1", POTASSIUM, 60, 7, "", tagged);
     source.load(order, body -> body.write(EventStream.encode(List.of(old))));
     Event retraction = retraction(sites.only("p1", POTASSIUM));
-    byte[] reload = EventStream.encode(List.of(SupersededIds.notice(old), mended));
+    byte[] reload = EventStream.encode(List.of(SupersededNotice.of(old), mended));
     // The check runs once the site has compared the load with its events.
     if (isLate) {
       var file = new SiteSource(sites.client(), "a", "fixes");

@@ -224,7 +224,7 @@ final class UpgradeReloadTest {
             order,
             body -> {
               var stream = new EventStreamWriter(body);
-              stream.write(LegacyClaim.ORIGIN.asEvent("p1", 0, "measurement/1"));
+              stream.write(LegacyClaim.of(LegacyClaim.Kind.ORIGIN, "p1", 0, "measurement/1"));
               stream.write(EventFields.of(id, 1, "p1", POTASSIUM, old.time(), 7.1, "", tagged));
               stream.finish();
             },

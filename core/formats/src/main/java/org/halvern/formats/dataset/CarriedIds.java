@@ -16,7 +16,7 @@ import java.util.function.IntUnaryOperator;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.source.RowIds;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededNotice;
 import org.halvern.model.Event;
 
 /**
@@ -76,7 +76,7 @@ final class CarriedIds {
             }
             // A correction that is made later, from an older export, would miss the event.
             if (!corrections.hasName(RowIds.own(old.id())) && standing.add(RowIds.own(old.id()))) {
-              after.get(row).entry().superseded.add(SupersededIds.notice(old));
+              after.get(row).entry().superseded.add(SupersededNotice.of(old));
             }
           }
         });

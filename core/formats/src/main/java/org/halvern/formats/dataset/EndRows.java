@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Entry.Joint;
 import org.halvern.formats.dataset.History.Outcome;
-import org.halvern.formats.earlier.EarlierReading;
+import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 

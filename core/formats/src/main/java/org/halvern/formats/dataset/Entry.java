@@ -9,7 +9,7 @@ import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.earlier.Release;
 import org.halvern.formats.source.ResourceVersion;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededNotice;
 import org.halvern.formats.table.When;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ public final class Entry {
   /** Like those of a {@link Fact}. */
   List<String> tags = List.of();
 
-  /** The {@link SupersededIds#notice} of each event that it no longer gives under that id. */
+  /** The {@link SupersededNotice#of} of each event that it no longer gives under that id. */
   final List<Event> superseded = new ArrayList<>(0);
 
   /** The {@code EarlierReading} of each of those that a site may have corrected. */

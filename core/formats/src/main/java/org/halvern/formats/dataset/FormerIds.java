@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Fact.Role;
-import org.halvern.formats.earlier.EarlierReading;
+import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.LegacyClaim;
+import org.halvern.formats.source.LegacyClaim.Kind;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 
@@ -66,8 +67,8 @@ final class FormerIds {
     List<Event> claims = new ArrayList<>();
     for (Event event : events) {
       for (String id : RowIds.ofFirstRelease(event.id())) {
-        LegacyClaim kind = corrections.hasFormer(id) ? LegacyClaim.CORRECTED_ID : LegacyClaim.ID;
-        claims.add(kind.asEvent(event.patient(), 0, id));
+        Kind kind = corrections.hasFormer(id) ? Kind.CORRECTED_ID : Kind.ID;
+        claims.add(LegacyClaim.of(kind, event.patient(), 0, id));
       }
     }
     // Release 0.1 gave events for these that this one does not.
@@ -78,7 +79,7 @@ final class FormerIds {
         && !patientOf(read).isEmpty()
         && Math.max(originOf(read).length(), patientOf(read).length())
             <= EventFields.MAX_TEXT_CHARS) {
-      claims.add(LegacyClaim.ORIGIN.asEvent(patientOf(read), time, originOf(read)));
+      claims.add(LegacyClaim.of(Kind.ORIGIN, patientOf(read), time, originOf(read)));
     }
     return claims;
   }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.History.Outcome;
-import org.halvern.formats.earlier.EarlierReading;
+import org.halvern.formats.source.EarlierReading;
 import org.halvern.model.Event;
 
 /** A sink for each site. Threads that share it take turns. */
@@ -16,7 +16,7 @@ record Outlet(List<? extends EventSink> sites, Terms terms) {
         toEverySite(notice);
       }
       for (Event reading : outcome.entry().readings) {
-        for (int site : terms.corrections().sitesWith(EarlierReading.idIn(reading))) {
+        for (int site : terms.corrections().sitesWith(new EarlierReading(reading).id())) {
           sites.get(site).write(reading);
         }
       }

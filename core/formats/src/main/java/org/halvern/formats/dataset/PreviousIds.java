@@ -17,11 +17,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
-import org.halvern.formats.earlier.EarlierReading;
 import org.halvern.formats.earlier.Release;
 import org.halvern.formats.earlier.RowCodesOf03;
+import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.RowIds;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededNotice;
 import org.halvern.model.Event;
 
 /**
@@ -141,7 +141,7 @@ final class PreviousIds {
     earlierEvents.forEach(
         (old, place) -> {
           if (known.add(RowIds.own(old.id()))) {
-            entries.get(place).superseded.add(SupersededIds.notice(old));
+            entries.get(place).superseded.add(SupersededNotice.of(old));
             if (history.terms().corrections().mayConcern(RowIds.own(old.id()))) {
               entries.get(place).addReading(EarlierReading.of(old));
             }

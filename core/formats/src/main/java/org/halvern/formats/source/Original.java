@@ -37,7 +37,8 @@ public record Original(
     String content,
     String record,
     boolean hasLeft,
-    String mark) {
+    String mark)
+    implements ControlRow {
   private static final String TAG = "original";
 
   private static final String MARK_TAG = "mark";
@@ -76,16 +77,16 @@ public record Original(
     return correctedId + ID_END;
   }
 
-  public static boolean isRow(Event row) {
-    return row.deleted() && row.id().endsWith(ID_END) && isIn(row.details());
-  }
-
   public static boolean isIn(Details details) {
     return details.tags().containsKey(TAG);
   }
 
   public static Optional<Original> in(Event row) {
-    if (!isRow(row)) {
+    return ControlRow.in(row, Original.class);
+  }
+
+  static Optional<ControlRow> decode(Event row) {
+    if (!row.id().endsWith(ID_END)) {
       return Optional.empty();
     }
     List<String> words = Splitter.on(' ').splitToList(row.details().tags().getOrDefault(TAG, ""));

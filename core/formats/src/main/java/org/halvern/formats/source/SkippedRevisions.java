@@ -11,12 +11,21 @@ import org.halvern.model.Event;
  * The revisions of a corrected event that merges of patients have used up. The hospital does not
  * know of them, so its own next one would pass for a late copy. They are stored as a retraction
  * with the last of them as its revision.
+ *
+ * @param after the last revision that the hospital sent
  */
-public final class SkippedRevisions {
+public record SkippedRevisions(String id, long after, long through) implements ControlRow {
   private static final String TAG = "after";
   private static final String ID_END = "!!";
 
-  private SkippedRevisions() {}
+  static Optional<ControlRow> decode(Event row) {
+    Long after = Longs.tryParse(row.details().tags().getOrDefault(TAG, ""));
+    if (after == null || !row.id().endsWith(ID_END)) {
+      return Optional.empty();
+    }
+    String id = row.id().substring(0, row.id().length() - ID_END.length());
+    return Optional.of(new SkippedRevisions(id, after, row.revision()));
+  }
 
   /**
    * The row that says that a merge gives this stored correction its next revision.
@@ -40,8 +49,9 @@ public final class SkippedRevisions {
   private static long lastSent(Event now, Function<String, Optional<Event>> stored) {
     return stored
         .apply(now.id() + ID_END)
-        .filter(row -> row.deleted() && row.revision() == now.revision())
-        .map(row -> Longs.tryParse(row.details().tags().getOrDefault(TAG, "")))
+        .flatMap(row -> ControlRow.in(row, SkippedRevisions.class))
+        .filter(skipped -> skipped.through == now.revision())
+        .map(SkippedRevisions::after)
         .orElse(now.revision());
   }
 }

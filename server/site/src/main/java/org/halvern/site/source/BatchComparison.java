@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.source.CorrectedIds;
-import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -121,7 +121,7 @@ final class BatchComparison {
 
   private void takeOfFile(Event sent) {
     findings.events++;
-    SupersededIds.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
+    SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
     if (sent.revision() > 1 && CorrectedIds.mayBeOfDataSet(sent.id())) {
       finder.find(sent.id()).map(Row::event).ifPresent(this::noteCorrected);
     }
@@ -156,7 +156,7 @@ final class BatchComparison {
       stored
           .map(Row::event)
           .filter(old -> event.revision() < old.revision() && !event.deleted())
-          .ifPresent(old -> hold(HolderRows.of(event), old));
+          .ifPresent(old -> hold(Hold.of(event), old));
     }
     if (found.isEmpty()) {
       add(request.holdsRows() ? asCorrection(event) : event);
@@ -182,7 +182,7 @@ final class BatchComparison {
     if (event.revision() > stored.revision()) {
       add(asCorrection(event));
       if (request.replaces()) {
-        HolderRows.ofRevised(stored, event)
+        Hold.ofRevised(stored, event)
             .ifPresent(
                 hold -> {
                   relyOn(stored);
@@ -204,18 +204,17 @@ final class BatchComparison {
           Refusal.Kind.CONFLICT, new BatchOutcome.Conflict(event.id(), event.revision()).message());
     }
     relyOn(stored);
-    HolderRows.of(asCorrection(event), stored, request.isDataSet())
-        .ifPresent(hold -> hold(hold, stored));
+    Hold.of(asCorrection(event), stored, request.isDataSet()).ifPresent(hold -> hold(hold, stored));
   }
 
   /** An extract's next revision would give new life to what was written, and retracted, by id. */
   private void endHoldIfRetracted(Event stored) {
     if (stored.deleted() && stored.details().source().isEmpty()) {
       finder
-          .find(HolderRows.of(stored).id())
+          .find(Hold.of(stored).id())
           .map(Row::event)
           .filter(hold -> hold.revision() < stored.revision())
-          .ifPresent(hold -> newEvents.add(HolderRows.ended(hold, stored)));
+          .ifPresent(hold -> newEvents.add(Hold.ended(hold, stored)));
     }
   }
 

@@ -20,7 +20,7 @@ import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Event;
 import org.halvern.site.state.Suspects;
 import org.halvern.storage.NewestRows;
@@ -168,7 +168,7 @@ final class ChangedRows {
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */
   private void considerUnknown(String id, NewestRows.Finder finder) {
-    if (finder.find(SupersededIds.rowIdOf(id)).isPresent()) {
+    if (finder.find(SupersededId.rowIdOf(id)).isPresent()) {
       return; // A load has had its row, which no longer gives that event.
     }
     Optional<Event> row = finder.findFirstRevision(id);

@@ -10,15 +10,15 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.dataset.Codes;
-import org.halvern.formats.earlier.EarlierReading;
-import org.halvern.formats.earlier.ResourcesOf03;
+import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.ListedPatient;
+import org.halvern.formats.source.LoadRecord;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededNotice;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Qualifiers;
@@ -37,6 +37,7 @@ final class DataSetEvents {
   private final BatchComparison batch;
   private final Differences findings;
   private final StoredResources resources;
+  private final RereadSearch rereadSearch;
   private String lastPatient = "";
 
   DataSetEvents(BatchComparison.Shared shared, BatchComparison batch) {
@@ -46,30 +47,29 @@ final class DataSetEvents {
     this.batch = batch;
     findings = batch.findings;
     resources = new StoredResources(shared, batch);
+    rereadSearch = new RereadSearch(shared, batch);
   }
 
   void take(long place, Event sent) {
-    LegacyClaim claim = LegacyClaim.of(sent);
-    if (ListedPatient.isOne(sent)) {
-      takeListed(sent.patient());
-    } else if (EarlierReading.isOne(sent)) {
-      takeReading(sent);
-    } else if (claim != null) {
-      Optional.ofNullable(shared.legacy()).ifPresent(rows -> rows.take(claim, sent, batch.finder));
-    } else {
-      takeEvent(place, sent);
+    switch (LoadRecord.in(sent)) {
+      case LoadRecord.OfRow(Event event) -> takeEvent(place, event);
+      case ListedPatient(String patient) -> takeListed(patient);
+      case SupersededNotice notice -> takeSuperseded(notice);
+      case EarlierReading reading -> rereadSearch.take(reading);
+      case LegacyClaim claim ->
+          Optional.ofNullable(shared.legacy()).ifPresent(rows -> rows.take(claim, batch.finder));
     }
   }
 
-  private void takeEvent(long place, Event sent) {
+  private Ids idsOf(Event sent) {
     if (sent.revision() != 1 || Differences.tableOf(sent).isEmpty()) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "a data set's events have revision 1 and a table");
     }
-    Ids ids = shared.ids().of(sent.id());
-    if (sent.deleted()) {
-      takeSuperseded(batch.asStored(sent, ids.stored()));
-      return;
-    }
+    return shared.ids().of(sent.id());
+  }
+
+  private void takeEvent(long place, Event sent) {
+    Ids ids = idsOf(sent);
     findings.events++;
     notePatient(sent.patient());
     if (shared.changedRows().hasUnknown()
@@ -250,7 +250,7 @@ final class DataSetEvents {
     Event event =
         batch.asStored(
             sent, isOfResource ? corrections.freeSlot(batch.finder, ids.stored()) : ids.stored());
-    if (correction == null && endsRetractedStay(sent, event)) {
+    if (correction == null && rereadSearch.endsRetractedStay(sent, event)) {
       findings.outranked++;
       findings.reread.noteLoneDischarge(event);
       return;
@@ -266,70 +266,7 @@ final class DataSetEvents {
       shared.changedRows().noteOnlyKept(correction.id());
     }
     leaveOut(event, ids, correction);
-    noteReread(sent, withEnd(event, correctedEndOf(event, ids)), ids, correction);
-  }
-
-  private void takeReading(Event sent) {
-    String ended = EarlierReading.endedBy(sent).orElse(null);
-    for (Event found :
-        unsettled(corrections.ofFormerId(batch.finder, EarlierReading.idIn(sent))).toList()) {
-      Event reading = batch.asStored(sent, found.id());
-      if (ended == null) {
-        findings.reread.noteEdit(reading, found);
-      } else if (!request.followsKeptRowsOf(Differences.tableOf(sent))
-          && CorrectedEnds.isNew(ended, corrections, batch.finder)) {
-        findings.reread.noteEnd(reading, found, shared.ids().of(ended).stored());
-      }
-    }
-  }
-
-  private boolean endsRetractedStay(Event sent, Event event) {
-    if (corrections.isEmpty() || !sent.code().equals(Codes.DISCHARGE)) {
-      return false;
-    }
-    List<String> stay = RowIds.ofOpenStay(sent.id());
-    return !stay.isEmpty()
-        && !request.followsKeptRowsOf(Differences.tableOf(event))
-        && batch.findOwnId(event.id()).isEmpty()
-        && stay.stream()
-            .allMatch(
-                id -> unsettled(corrections.ofFormerId(batch.finder, id)).anyMatch(Event::deleted));
-  }
-
-  /** For an event that is left out, and that an earlier release may have read otherwise. */
-  private void noteReread(Event sent, Event event, Ids ids, Event correction) {
-    Stream<Event> found;
-    if (!ids.resource().isEmpty() && !StoredIds.isOfFirstRelease(correction.id())) {
-      boolean mayBeStale =
-          correction.deleted()
-              ? request.replacesEarlierRelease()
-                  && ResourcesOf03.mayBeReadOtherwise(event)
-                  && EarlierCorrections.partWith(correction, shared, batch).isPresent()
-              : request.replacesEarlierRelease() || ResourcesOf03.mayBeSpelledOtherwise(event);
-      if (!mayBeStale) {
-        return;
-      }
-      found = Stream.of(correction);
-    } else if (ids.former().isEmpty() || correction.id().equals(event.id())) {
-      return;
-    } else {
-      found =
-          corrections
-              .idsOf(sent.id())
-              .distinct()
-              .filter(id -> ids.resource().isEmpty() || StoredIds.isOfFirstRelease(id))
-              .flatMap(id -> corrections.find(batch.finder, id).stream());
-    }
-    for (Event one : unsettled(found).toList()) {
-      findings.reread.noteLeftOut(event, one);
-      if (!ids.resource().isEmpty() && !StoredIds.isOfFirstRelease(one.id())) {
-        findings.reread.noteOfResource(one);
-      }
-    }
-  }
-
-  private Stream<Event> unsettled(Stream<Event> found) {
-    return found.filter(correction -> !EarlierCorrections.isSettled(correction, batch));
+    rereadSearch.noteLeftOut(sent, withEnd(event, correctedEndOf(event, ids)), ids, correction);
   }
 
   private void leaveOut(Event event, Ids ids, Event correction) {
@@ -360,18 +297,18 @@ final class DataSetEvents {
     }
   }
 
-  /** Release 0.2 made this event of a row that the load gives under other ids. */
-  private void takeSuperseded(Event notice) {
+  private void takeSuperseded(SupersededNotice told) {
+    Event notice = batch.asStored(told.sent(), idsOf(told.sent()).stored());
     Optional<Row> superseded = batch.findOwnId(notice.id()).filter(batch::isOwn);
     superseded.ifPresent(shared.overtaken()::add);
     findings.changesIds |= superseded.isPresent();
-    Event row = SupersededIds.rowFor(notice);
+    Event row = SupersededNotice.rowFor(notice);
     Optional<Event> correction = corrections.find(batch.finder, notice.id());
     if (superseded.isPresent() || correction.isPresent() || batch.findOwnId(row.id()).isPresent()) {
       batch.compare(row);
     }
     correction.ifPresent(found -> corrections.noteMet(found.id()));
-    correction.ifPresent(found -> dropStaleTags(found, SupersededIds.markIn(notice)));
+    correction.ifPresent(found -> dropStaleTags(found, told.mark()));
   }
 
   /**

@@ -21,12 +21,12 @@ import org.halvern.formats.EventSink;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
-import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.ControlRow;
+import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
-import org.halvern.formats.source.Original;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Background;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -200,11 +200,12 @@ public final class Difference implements Closeable {
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
       scanRest(
           shared,
-          own.retractions().where(HolderRows::mayBeOne),
+          own.retractions().where(Hold::mayBeOne),
           _ -> true,
           hold ->
-              finder
-                  .find(HolderRows.heldId(hold.event()))
+              ControlRow.in(hold.event(), Hold.class)
+                  .map(Hold::id)
+                  .flatMap(finder::find)
                   .filter(
                       held ->
                           !held.event().deleted()
@@ -379,10 +380,7 @@ public final class Difference implements Closeable {
     addedCount++;
     addsVisits |= request.isDataSet() && !event.details().visit().isEmpty();
     boolean isNoEvent =
-        event.deleted()
-            && (request.isDataSet()
-                || Original.isRow(event)
-                || !HolderRows.heldId(event).isEmpty());
+        event.deleted() && (request.isDataSet() || ControlRow.in(event).isPresent());
     addedPlaceholders += isNoEvent ? 1 : 0;
   }
 
@@ -408,7 +406,7 @@ public final class Difference implements Closeable {
   private void supersede(Row row) {
     list(row);
     if (request.isDataSet()) {
-      add(SupersededIds.rowForLegacy(row.event().id(), request.name()));
+      add(SupersededId.rowForLegacy(row.event().id(), request.name()));
     }
   }
 

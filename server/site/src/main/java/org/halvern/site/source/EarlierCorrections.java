@@ -20,9 +20,8 @@ import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.earlier.ResourcesOf03;
 import org.halvern.formats.source.Original;
-import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.SettledCorrection;
 import org.halvern.ledger.wire.Outcome;
-import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /**
@@ -31,8 +30,6 @@ import org.halvern.model.Event;
  * correction of its own. Where that cannot be decided, the load stops. For one thread.
  */
 final class EarlierCorrections {
-  /** Ends the id of the row which says that a correction needs no more carrying over. */
-  private static final String SETTLED = "!=";
 
   private static final String OF_VISITS = "ADT:";
 
@@ -67,10 +64,6 @@ final class EarlierCorrections {
     this.rows = rows;
   }
 
-  static boolean isSettled(Event correction, BatchComparison batch) {
-    return batch.finder.find(correction.id() + SETTLED).isPresent();
-  }
-
   /** A correction across sites that may have brought this row. Compaction forgets which did. */
   static Optional<Outcome> partWith(
       Event correction, BatchComparison.Shared shared, BatchComparison batch) {
@@ -96,9 +89,7 @@ final class EarlierCorrections {
   }
 
   private void settle(Event correction) {
-    String source = SourceNames.correctionsOf(correction.details().source());
-    batch.newEvents.add(
-        Event.retraction(correction.id() + SETTLED, 1).with(Details.NONE.withSource(source)));
+    batch.newEvents.add(SettledCorrection.rowFor(correction));
   }
 
   private void traceInResource(Event correction) {

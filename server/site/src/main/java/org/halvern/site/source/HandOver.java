@@ -11,7 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.ControlRow;
+import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -20,7 +21,7 @@ import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.SourceRows;
 
-/** Gives the events that a source loses to the other {@link HolderRows holders} that they have. */
+/** Gives the events that a source loses to the other {@link Hold holders} that they have. */
 public final class HandOver {
   private static final String OVER_HTTP = "";
 
@@ -62,14 +63,12 @@ public final class HandOver {
   }
 
   private static SourceRows holdsOf(String holder) {
-    return SourceRows.named(holder).retractions().where(HolderRows::mayBeOne);
+    return SourceRows.named(holder).retractions().where(Hold::mayBeOne);
   }
 
-  private static Optional<Row> heldBy(Row hold, NewestRows.Finder finder) {
-    return Optional.of(HolderRows.heldId(hold.event()))
-        .filter(id -> !id.isEmpty())
-        .flatMap(finder::find)
-        .filter(row -> HolderRows.holds(hold.event(), row.event()));
+  private static Optional<Row> heldBy(Row row, NewestRows.Finder finder) {
+    return ControlRow.in(row.event(), Hold.class)
+        .flatMap(hold -> finder.find(hold.id()).filter(held -> hold.holds(held.event())));
   }
 
   private Event give(Event event, String holder) {

@@ -48,14 +48,14 @@ final class LegacyRows implements Closeable {
   }
 
   /** Any thread may call it. */
-  void take(LegacyClaim kind, Event claim, NewestRows.Finder finder) {
-    if (kind == LegacyClaim.ORIGIN) {
-      keepOrigin(claim);
+  void take(LegacyClaim claim, NewestRows.Finder finder) {
+    if (claim.kind() == LegacyClaim.Kind.ORIGIN) {
+      keepOrigin(claim.sent());
     } else {
       finder
-          .find(LegacyClaim.textOf(claim))
+          .find(claim.text())
           .filter(row -> row.event().revision() == 1 && row.event().details().isNone())
-          .ifPresent(kind == LegacyClaim.ID ? claimed::add : moved::add);
+          .ifPresent(claim.kind() == LegacyClaim.Kind.ID ? claimed::add : moved::add);
     }
   }
 
@@ -114,21 +114,26 @@ final class LegacyRows implements Closeable {
     try {
       origins
           .read()
-          .transferTo(claim -> test(claim, unclaimed.get(NormalText.ofPatient(claim.patient()))));
+          .transferTo(
+              sent ->
+                  test(
+                      new LegacyClaim(LegacyClaim.Kind.ORIGIN, sent),
+                      unclaimed.get(NormalText.ofPatient(sent.patient()))));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     unclaimed.clear();
   }
 
-  private void test(Event claim, List<Row> ofPatient) {
-    boolean testsAll = ofPatient.size() <= FEW_ROWS || claim.time() == LegacyClaim.ANY_TIME;
+  private void test(LegacyClaim claim, List<Row> ofPatient) {
+    long time = claim.sent().time();
+    boolean testsAll = ofPatient.size() <= FEW_ROWS || time == LegacyClaim.ANY_TIME;
     for (Row row : ofPatient) {
       Event old = row.event();
-      if ((testsAll || old.time() == claim.time())
+      if ((testsAll || old.time() == time)
           && EventFields.importedId(
-                  LegacyClaim.textOf(claim),
-                  claim.patient(),
+                  claim.text(),
+                  claim.sent().patient(),
                   old.code(),
                   old.time(),
                   old.value(),

@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.source.CorrectedIds;
-import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.Records;
 import org.halvern.formats.source.RowIds;
@@ -231,7 +231,7 @@ public final class StoredCorrections {
           Details details = row.event().details();
           if (goes.test(row)
               && request.mayMixCorrections(details.source())
-              && !HolderRows.mayBeOne(details)) {
+              && !Hold.mayBeOne(details)) {
             request.stop(
                 ("at site %s, this load would remove the event %s or lower its revision. That may be"
                         + " a correction, which release 0.2.0 stored among its source's rows. To keep such"

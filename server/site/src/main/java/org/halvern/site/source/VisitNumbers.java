@@ -18,6 +18,7 @@ import org.halvern.formats.EventSource;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.ListedPatient;
+import org.halvern.formats.source.LoadRecord;
 import org.halvern.model.Event;
 import org.halvern.site.state.VisitDates;
 import org.halvern.storage.NewestRows;
@@ -164,7 +165,7 @@ final class VisitNumbers implements Closeable {
   }
 
   private static boolean namesVisit(Event sent) {
-    return !sent.details().visit().isEmpty() && LegacyClaim.of(sent) == null;
+    return !sent.details().visit().isEmpty() && !(LoadRecord.in(sent) instanceof LegacyClaim);
   }
 
   private void noteOwn(Visit visit, Event row) {

@@ -18,7 +18,7 @@ import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Event;
 import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.SourceChange;
@@ -80,7 +80,7 @@ public final class LateCorrections {
     }
     bulk.registerPatients(store.patients());
     if (change.getJudgesRows()
-        && listed.keySet().stream().anyMatch(row -> bulk.has(SupersededIds.rowIdOf(row.id())))) {
+        && listed.keySet().stream().anyMatch(row -> bulk.has(SupersededId.rowIdOf(row.id())))) {
       return true; // The event gets another id, which the correction would not reach.
     } else if (!change.hasExports()) {
       return !isSealed && !change.getConfirmed() && mayComeAsOtherRows(listed);

@@ -12,7 +12,7 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Event;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
@@ -41,7 +41,7 @@ record Originals(
         BinaryOperator.maxBy(Comparator.comparingLong(place -> write.get(place).revision()));
     for (int place = 0; place < write.size(); place++) {
       Event event = write.get(place);
-      if (SupersededIds.mayNameOne(event)) {
+      if (SupersededId.mayNameOne(event)) {
         highest.merge(event.id(), place, higher);
       }
     }
@@ -64,7 +64,7 @@ record Originals(
   }
 
   private void noteUnknown(Event sent, NewestRows.Finder finder) {
-    SupersededIds.objectionTo(sent, id -> !finder.findWithWaiting(id).isEmpty())
+    SupersededId.objectionTo(sent, id -> !finder.findWithWaiting(id).isEmpty())
         .ifPresent(objections::add);
   }
 

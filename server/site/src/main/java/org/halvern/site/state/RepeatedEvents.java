@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
@@ -37,8 +37,8 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
         boolean isNew = first == null || first.revision() < sent.revision();
         Optional<Event> hold =
             first == null || isNew
-                ? Optional.of(sent).filter(_ -> waits && !sent.deleted()).map(HolderRows::of)
-                : HolderRows.of(sent, first, /* isOfDataSet= */ false);
+                ? Optional.of(sent).filter(_ -> waits && !sent.deleted()).map(Hold::of)
+                : Hold.of(sent, first, /* isOfDataSet= */ false);
         if (hold.isPresent() && isLacking(hold.get(), finder)) {
           found.holds.add(hold.get());
           if (first != null && !isNew) {
@@ -68,7 +68,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
                   .find(sent.id())
                   .map(Row::event)
                   .filter(first -> first.revision() < sent.revision() && !goes(first, change))
-                  .flatMap(first -> HolderRows.ofRevised(first, sent))
+                  .flatMap(first -> Hold.ofRevised(first, sent))
                   .filter(hold -> isLacking(hold, now))
                   .ifPresent(
                       hold -> {

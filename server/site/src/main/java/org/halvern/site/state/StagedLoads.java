@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
-import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -274,8 +274,7 @@ public final class StagedLoads {
                   (change.getRevisesCorrections() && sent.revision() > 1 && !sent.deleted())
                       || finder
                           .find(sent.id())
-                          .flatMap(
-                              first -> HolderRows.of(sent, first.event(), Original.isDue(sent)))
+                          .flatMap(first -> Hold.of(sent, first.event(), Original.isDue(sent)))
                           .isPresent());
       if (change.getHoldsRevised() && outcome.orElse(null) instanceof BatchOutcome.Applied) {
         RepeatedEvents revised = RepeatedEvents.revisedBy(bulk, change, finder, store);

@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.halvern.formats.EventStream;
-import org.halvern.formats.source.SupersededIds;
+import org.halvern.formats.source.SupersededNotice;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.Details;
@@ -112,7 +112,7 @@ class SiteStateTest {
   @Test
   void aCorrectionUnderAnIdThatAReloadHasJustDroppedIsRefused() throws IOException {
     Event late = Event.retraction("AAAAAAAAAAAAAA", 2);
-    apply(writes(write(SupersededIds.rowFor(Event.retraction(late.id(), 1)))));
+    apply(writes(write(SupersededNotice.rowFor(Event.retraction(late.id(), 1)))));
 
     assertThat(apply(writes(write(late))).getFirst().getConflict()).contains("new export");
     assertThat(apply(part("c", late)).getFirst().getConflict()).contains("new export");

@@ -1,18 +1,15 @@
-package org.halvern.formats.earlier;
+package org.halvern.formats.source;
 
 import java.util.Optional;
 import org.halvern.formats.NormalText;
-import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 
 /**
  * The event that an earlier release made of a row. A load tells it to the sites that may hold its
  * correction, which learn from it what that correction changed. It is never stored.
  */
-public final class EarlierReading {
+public record EarlierReading(Event sent) implements LoadRecord {
   private static final String BEFORE_ID = "o";
-
-  private EarlierReading() {}
 
   public static Event of(Event earlier) {
     return NormalText.of(earlier.withId(BEFORE_ID + RowIds.own(earlier.id())));
@@ -25,18 +22,17 @@ public final class EarlierReading {
   }
 
   /** The importer's id of that other event, if the reading is one {@link #ofEnd}. */
-  public static Optional<String> endedBy(Event reading) {
-    String rest = reading.id().substring(RowIds.own(reading.id()).length()).strip();
+  public Optional<String> endedId() {
+    String rest = sent.id().substring(RowIds.own(sent.id()).length()).strip();
     return rest.isEmpty() ? Optional.empty() : Optional.of(rest);
   }
 
-  /** For an event of a data set's load. */
-  public static boolean isOne(Event sent) {
+  static boolean isOne(Event sent) {
     return sent.id().startsWith(BEFORE_ID);
   }
 
   /** The id that the release gave the event. */
-  public static String idIn(Event reading) {
-    return RowIds.own(reading.id()).substring(BEFORE_ID.length());
+  public String id() {
+    return RowIds.own(sent.id()).substring(BEFORE_ID.length());
   }
 }

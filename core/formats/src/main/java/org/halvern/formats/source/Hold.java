@@ -9,18 +9,16 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /**
- * Rows that say that an event of one source was also acknowledged to another, or over HTTP. Each is
- * a retraction with the event's revision, and belongs to that other holder.
+ * Says that an event of one source was also acknowledged to another, or over HTTP. It is a
+ * retraction with the event's revision, and belongs to that other holder.
  */
-public final class HolderRows {
+public record Hold(String id, long revision, boolean hasEnded) implements ControlRow {
   private static final String TAG = "holds";
 
   private static final String BY_ID = "yes";
   private static final String ENDED = "no";
   private static final String SEPARATOR = "!";
   private static final int DIGEST_CHARS = 16;
-
-  private HolderRows() {}
 
   /**
    * Empty unless the sent event repeats the stored one, and its sender is a further holder. A data
@@ -81,21 +79,21 @@ public final class HolderRows {
   }
 
   /** Another revision in a source's extract is still that event, and a correction is not. */
-  public static boolean holds(Event hold, Event stored) {
-    return !ENDED.equals(hold.details().tags().get(TAG))
-        && (stored.revision() == hold.revision() || isOfExtract(stored));
+  public boolean holds(Event stored) {
+    return !hasEnded && (stored.revision() == revision || isOfExtract(stored));
   }
 
   public static boolean mayBeOne(Details details) {
     return details.tags().containsKey(TAG);
   }
 
-  /** The id of the event that the row holds; empty for any other row. */
-  public static String heldId(Event row) {
+  static Optional<ControlRow> decode(Event row) {
     int end = row.id().length() - SEPARATOR.length() - DIGEST_CHARS;
-    if (!row.deleted() || !mayBeOne(row.details()) || !row.id().startsWith(SEPARATOR, end)) {
-      return "";
+    String tag = row.details().tags().get(TAG);
+    if (tag == null || !row.id().startsWith(SEPARATOR, end)) {
+      return Optional.empty();
     }
-    return end > 0 ? row.id().substring(0, end) : row.details().tags().getOrDefault(TAG, "");
+    return Optional.of(
+        new Hold(end > 0 ? row.id().substring(0, end) : tag, row.revision(), tag.equals(ENDED)));
   }
 }

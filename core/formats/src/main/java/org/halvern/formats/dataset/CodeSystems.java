@@ -9,7 +9,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.earlier.CodesOf01;
+import org.halvern.formats.table.Mended;
 import org.halvern.model.Qualifiers;
 
 /** Spells a code as OMOP's vocabulary does, so that all formats and usual spellings agree. */
@@ -151,16 +152,11 @@ public final class CodeSystems {
     return WELL_KNOWN.contains(code.substring(0, Math.max(0, code.indexOf(':'))));
   }
 
-  /** How release 0.1 spelled it. */
+  /** How release 0.1 spelled it; empty if that is not wanted. */
   public static String formerCode(String system, String code) {
-    if (code.isEmpty()) {
-      return "";
-    }
-    String vocabulary = remembered(system).former;
-    return switch (vocabulary) {
-      case "", "CVX", "NDC" -> inVocabulary(vocabulary, code);
-      default -> vocabulary + ":" + code;
-    };
+    return code.isEmpty() || !Mended.wantsFirstRelease()
+        ? ""
+        : CodesOf01.inVocabulary(remembered(system).former, code);
   }
 
   /** Undoes what a data frame does to a code of digits alone, as in 74474003.0. */

@@ -5,7 +5,7 @@ import static org.halvern.formats.table.When.fullTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.formats.EventFields;
-import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
 import org.halvern.model.Qualifiers;

@@ -56,10 +56,9 @@ final class FormerIds {
 
   /** Whether a visit's own admission or discharge was corrected. */
   static boolean isCorrected(Happening visit, KnownCorrections corrections) {
-    return !corrections.isEmpty()
-        && (corrections.hasFormer(of(visit, mainCode(visit.fact)))
-            || corrections.hasFormer(
-                of(visit.endAs(Role.DISCHARGE, Codes.DISCHARGE, visit.start), Codes.DISCHARGE)));
+    return corrections.hasFormer(of(visit, mainCode(visit.fact)))
+        || corrections.hasFormer(
+            of(visit.endAs(Role.DISCHARGE, Codes.DISCHARGE, visit.start), Codes.DISCHARGE));
   }
 
   /** What a load tells every site of one row, if it takes the place of {@code legacy}. */

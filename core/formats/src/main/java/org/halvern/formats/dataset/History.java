@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -28,6 +29,18 @@ record History(
           events.stream().map(event -> event.withId(newId.apply(event.id()))).toList(),
           byHash);
     }
+  }
+
+  /** Gives all of a patient's rows, as new objects each time, since settling changes them. */
+  interface Rows {
+    List<Entry> copy() throws IOException;
+  }
+
+  /** With the ids of earlier releases, if a site may know the rows by those. */
+  List<Outcome> outcomesOf(Rows rows) throws IOException {
+    return terms.mayMeetEarlierReadings()
+        ? PreviousIds.settle(rows, this)
+        : KeylessStays.settle(rows.copy(), this);
   }
 
   List<Outcome> settle(List<Entry> entries) {
@@ -62,8 +75,9 @@ record History(
     RowParts.join(entries);
     StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
+    boolean heedsCorrections = !asBefore && !terms.corrections().isEmpty();
     Stays.settle(
-        happenings, visit -> !asBefore && FormerIds.isCorrected(visit, terms.corrections()));
+        happenings, visit -> heedsCorrections && FormerIds.isCorrected(visit, terms.corrections()));
     IntensiveCare.mark(happenings, asBefore);
     endPeriods(happenings);
     DatesAlone.settle(happenings);

@@ -253,7 +253,7 @@ public final class Intake {
           () ->
               piles.drain(
                   rows -> {
-                    List<Outcome> outcomes = review.of(PreviousIds.settle(rows, history));
+                    List<Outcome> outcomes = review.of(history.outcomesOf(rows));
                     pass(outcomes);
                     progress.madeEventsOf(outcomes.size());
                   }));

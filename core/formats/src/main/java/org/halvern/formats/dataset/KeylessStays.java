@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -50,7 +51,9 @@ final class KeylessStays {
 
   private static String content(Entry row) {
     Fact fact = row.facts.getFirst();
-    return Arrays.asList(fact.start, fact.end, fact.codes, fact.value, fact.tags, row.tags)
-        .toString();
+    // Without their former spellings, which only some loads know.
+    List<Fact.Code> codes =
+        Lists.transform(fact.codes, code -> new Fact.Code(code.text(), code.column(), ""));
+    return Arrays.asList(fact.start, fact.end, codes, fact.value, fact.tags, row.tags).toString();
   }
 }

@@ -10,7 +10,7 @@ import org.halvern.formats.kept.Piles;
 final class PatientPiles implements Closeable {
   /** Takes all rows of one patient, in the order read. */
   interface PatientSink {
-    void accept(PreviousIds.Rows rows) throws IOException;
+    void accept(History.Rows rows) throws IOException;
   }
 
   private final EntryCodec codec = new EntryCodec();

@@ -17,11 +17,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
-import org.halvern.formats.earlier.Release;
+import org.halvern.formats.dataset.History.Rows;
 import org.halvern.formats.earlier.RowCodesOf03;
 import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededNotice;
+import org.halvern.formats.table.Release;
 import org.halvern.model.Event;
 
 /**
@@ -30,10 +31,6 @@ import org.halvern.model.Event;
  * are tied to those of the one before, as that release did itself.
  */
 final class PreviousIds {
-  /** Gives all of a patient's rows, as new objects each time, since settling changes them. */
-  interface Rows {
-    List<Entry> copy() throws IOException;
-  }
 
   /** Of one event. Those with a correction come first. */
   private static final int MAX_COUNTERPARTS = 4;
@@ -51,9 +48,7 @@ final class PreviousIds {
 
   static List<Outcome> settle(Rows rows, History history) throws IOException {
     List<Entry> entries = rows.copy();
-    if (!history.terms().mayMeetEarlierReadings()) {
-      return KeylessStays.settle(entries, history);
-    }
+
     var ids = new PreviousIds(rows, history);
     List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
     ids.tellOfSuperseded(entries, outcomes);

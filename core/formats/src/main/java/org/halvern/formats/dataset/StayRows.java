@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.halvern.formats.earlier.Release;
+import org.halvern.formats.table.Release;
 
 /** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
 final class StayRows {

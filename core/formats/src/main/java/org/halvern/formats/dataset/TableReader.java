@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.formats.BadField;
 import org.halvern.formats.dataset.History.Outcome;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.table.KeptCells;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.When;
@@ -46,10 +46,10 @@ record TableReader(TableFormat format, KeptCells cells, History history) {
     Outcome[] outcomes = new Outcome[rows.size()];
     List<Entry> first = entriesOf(rows, outcomes);
     var unused = new AtomicBoolean(true);
-    PreviousIds.Rows copies =
+    History.Rows copies =
         () -> unused.getAndSet(false) ? first : entriesOf(rows, new Outcome[rows.size()]);
     if (!first.isEmpty()) {
-      Iterator<Outcome> settled = PreviousIds.settle(copies, history).iterator();
+      Iterator<Outcome> settled = history.outcomesOf(copies).iterator();
       Arrays.setAll(outcomes, place -> outcomes[place] == null ? settled.next() : outcomes[place]);
     }
     return List.of(outcomes);

@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import org.halvern.formats.BoundedValue;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.TextResults.Amount;
+import org.halvern.model.Bound;
 import org.jspecify.annotations.Nullable;
 
 /** Which text releases 0.2 and 0.3 read as a number. */
@@ -16,6 +17,12 @@ public final class TextResultsOf03 {
           "((?:[<>]=?|[≤≥])? *-?(?:\\d+(?:\\.\\d+)?|\\.\\d+)) *(%|[\\p{L}\\[][^ /]*/[^ ]+)?");
 
   private TextResultsOf03() {}
+
+  /** The bound that release 0.2 took from the text beside a number. */
+  public static Bound boundOf02(double number, String text) {
+    Amount read = amount(text.replace(',', '.'));
+    return read != null && read.value().value() == number ? read.value().bound() : Bound.EXACT;
+  }
 
   public static @Nullable Amount amount(String text) {
     Matcher number = NUMBER.matcher(text);

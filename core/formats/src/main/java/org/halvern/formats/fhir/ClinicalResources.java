@@ -15,7 +15,9 @@ import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.earlier.ResourcesOf01;
 import org.halvern.formats.fhir.Elements.Coding;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.When;
 import org.jspecify.annotations.Nullable;
 
@@ -244,7 +246,9 @@ record ClinicalResources(References references, Notation notation) {
       }
       Fact fact = add(codings);
       FhirResults.add(result, fact, notation);
-      fact.formerly(dates.former, FhirResults.formerValue(result), FhirResults.formerUnit(result));
+      if (Mended.wantsFirstRelease()) {
+        fact.formerly(dates.former, ResourcesOf01.value(result), ResourcesOf01.unit(result));
+      }
     }
 
     void addEach(JsonNode parts) {

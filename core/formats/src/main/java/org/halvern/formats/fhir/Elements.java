@@ -15,7 +15,7 @@ import org.halvern.formats.table.When;
 import org.jspecify.annotations.Nullable;
 
 /** FHIR's data types. */
-final class Elements {
+public final class Elements {
   private static final Comparator<When> BY_DATE =
       Comparator.comparingLong(When::date).thenComparingLong(When::time);
   private static final Pattern DATE = Pattern.compile("\\d{4}(-(0[1-9]|1[0-2])(-[0-3]\\d)?)?");
@@ -58,7 +58,7 @@ final class Elements {
   private Elements() {}
 
   /** Empty for an absent or null element. */
-  static String text(JsonNode element) {
+  public static String text(JsonNode element) {
     return element.asText("").strip();
   }
 
@@ -71,7 +71,7 @@ final class Elements {
   }
 
   /** The first of these elements that is present; a missing node if none is. */
-  static JsonNode first(JsonNode parent, String... names) {
+  public static JsonNode first(JsonNode parent, String... names) {
     for (String name : names) {
       if (parent.hasNonNull(name)) {
         return parent.path(name);
@@ -139,7 +139,7 @@ final class Elements {
   }
 
   /** NaN for none. */
-  static double number(JsonNode decimal) {
+  public static double number(JsonNode decimal) {
     return EventFields.parseValue(text(decimal));
   }
 

@@ -19,7 +19,9 @@ import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
+import org.halvern.formats.earlier.ResourcesOf01;
 import org.halvern.formats.fhir.Elements.Coding;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
 import org.halvern.model.Times;
@@ -61,7 +63,10 @@ record Encounters(References references, VisitMap visits, Notation notation) {
       visit.newlyAStay();
     }
     String whole = references.encounterId(FhirReference.of(encounter.path("partOf")), container);
-    visit.partOf(whole).formerKind(formerKind(encounter));
+    visit.partOf(whole);
+    if (Mended.wantsFirstRelease()) {
+      visit.formerKind(ResourcesOf01.kind(encounter));
+    }
     boolean isUnderWay = UNDER_WAY.contains(text(encounter.path("status")));
     if (isUnderWay) {
       visit.open();
@@ -129,16 +134,6 @@ record Encounters(References references, VisitMap visits, Notation notation) {
             care.stillThere();
           }
         });
-  }
-
-  /** The code that release 0.1 gave an encounter for its class. */
-  private static String formerKind(JsonNode encounter) {
-    return switch (text(encounter.path("class").path("code"))) {
-      case "IMP", "ACUTE", "NONAC" -> Codes.ADMISSION;
-      case "EMER" -> Codes.EMERGENCY;
-      case "AMB" -> Codes.OUTPATIENT;
-      default -> Codes.OTHER_VISIT;
-    };
   }
 
   private void tag(JsonNode encounter, Fact visit) {

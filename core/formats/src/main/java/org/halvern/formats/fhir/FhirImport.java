@@ -19,6 +19,7 @@ import org.halvern.formats.dataset.RowCounts;
 import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.fhir.KeptResources.Staged;
 import org.halvern.formats.fhir.Resources.Converted;
+import org.halvern.formats.table.Mended;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,10 +216,11 @@ public final class FhirImport {
         _ -> true,
         (copy, resource) -> {
           Converted converted =
-              byNotation
-                  .computeIfAbsent(
-                      Trimmed.notationOf(resource), one -> resourcesIn(one, hasHistory))
-                  .convert(resource, resource.path(Trimmed.EXPORTED));
+              converted(
+                  byNotation.computeIfAbsent(
+                      Trimmed.notationOf(resource), one -> resourcesIn(one, hasHistory)),
+                  resource,
+                  resource.path(Trimmed.EXPORTED));
           if (!converted.lacks().isEmpty() && kept.mayHaveLost(copy)) {
             lacks.noteOfKept(converted.lacks());
           }
@@ -229,6 +231,12 @@ public final class FhirImport {
             intake.take(intake.keptTally(), 0, row);
           }
         });
+  }
+
+  private Converted converted(Resources resources, JsonNode resource, JsonNode exportTime) {
+    return intake.terms().mayMeetFormerIds()
+        ? Mended.withFirstRelease(() -> resources.convert(resource, exportTime))
+        : resources.convert(resource, exportTime);
   }
 
   private Resources resourcesIn(Notation written, boolean hasHistory) {
@@ -247,7 +255,7 @@ public final class FhirImport {
     if (resource.has(Bundles.DELETED) || type.equals(Bundles.TYPE)) {
       return new Read(type, id, resource, staged, List.of(), false, "");
     }
-    Converted converted = resources.convert(resource, manifests.time());
+    Converted converted = converted(resources, resource, manifests.time());
     return new Read(
         type,
         id,

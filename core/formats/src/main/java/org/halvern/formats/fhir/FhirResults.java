@@ -63,18 +63,6 @@ final class FhirResults {
     fact.tags("interpretation", Elements.words(result.path("interpretation")));
   }
 
-  /** The number that release 0.1 read. */
-  static double formerValue(JsonNode result) {
-    return number(
-        result.has("valueInteger")
-            ? result.path("valueInteger")
-            : result.path("valueQuantity").path("value"));
-  }
-
-  static String formerUnit(JsonNode result) {
-    return text(first(result.path("valueQuantity"), "code", "unit"));
-  }
-
   /** Returns the unit that it has taken. */
   private static String addWords(JsonNode result, DecimalMark mark, String unit, Fact fact) {
     JsonNode conclusions = result.path("conclusionCode");

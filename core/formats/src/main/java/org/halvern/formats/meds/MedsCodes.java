@@ -22,9 +22,9 @@ import org.halvern.formats.dataset.RowPart.Kind;
 import org.halvern.formats.dataset.UnitNames;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.earlier.MedsCodesOf03;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.meds.CodeMeaning.Role;
 import org.halvern.formats.omop.OmopCodes;
+import org.halvern.formats.table.Mended;
 import org.halvern.model.Qualifiers;
 import org.jspecify.annotations.Nullable;
 

@@ -24,12 +24,12 @@ import org.halvern.formats.dataset.TableLoad;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.formats.dataset.VisitMap;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.files.FoundFile;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SharedRows;
 import org.halvern.formats.meds.CodeMeaning.Role;
 import org.halvern.formats.omop.OmopTimes;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.TableFolder;
@@ -202,7 +202,7 @@ public final class MedsImport {
     String code = row.literal("code");
     CodeMeaning meaning = codes.of(code);
     if (!previousCodes.equals(codes)) {
-      meaning = Mended.in03(meaning, previousCodes.of(code));
+      meaning = Mended.in03By(meaning, () -> previousCodes.of(code));
     }
     Entry entry = bareEntry(row).inVisit(visitOf(row));
     Fact fact = fact(row, meaning, entry);

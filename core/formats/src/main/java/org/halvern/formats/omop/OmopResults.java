@@ -6,8 +6,8 @@ import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.earlier.TextResultsOf03;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Bound;
@@ -44,7 +44,9 @@ final class OmopResults {
     if (!Double.isNaN(number)) {
       // Many sites leave the operator empty, and the sign in the source's text.
       if (hasSign(text) && bound.equals(Bound.EXACT)) {
-        bound = Mended.in03(TextResults.boundOf(number, text), previousBoundOf(number, text));
+        bound =
+            Mended.in03By(
+                TextResults.boundOf(number, text), () -> TextResultsOf03.boundOf02(number, text));
       }
       fact.value(number, bound, concepts.unit(row));
     } else if (!text.isEmpty()) {
@@ -57,11 +59,6 @@ final class OmopResults {
       }
     }
     concepts.tag(fact::tag, Tags.RESULT, concept);
-  }
-
-  private static Bound previousBoundOf(double number, String text) {
-    TextResults.Amount read = TextResultsOf03.amount(text.replace(',', '.'));
-    return read != null && read.value().value() == number ? read.value().bound() : Bound.EXACT;
   }
 
   /**

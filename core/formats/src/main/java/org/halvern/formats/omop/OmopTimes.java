@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
-import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.earlier.OmopTimesOf01;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
@@ -91,7 +92,8 @@ public record OmopTimes(String date, String datetime) {
     }
     String text = row.literal(column);
     When written = midnightAsWritten(when, text, row.notation());
-    return Mended.in03(written == null ? when : written, anyMidnight(when, text, row.notation()));
+    return Mended.in03By(
+        written == null ? when : written, () -> anyMidnight(when, text, row.notation()));
   }
 
   /**
@@ -156,17 +158,8 @@ public record OmopTimes(String date, String datetime) {
     return when.time() + notation.zone().getRules().getOffset(instant).getTotalSeconds();
   }
 
-  /** The time that release 0.1 read, given what {@link #of} reads. */
+  /** The time that release 0.1 read, given what {@link #of} reads, if that is wanted. */
   @Nullable Long former(Row row, @Nullable When read) {
-    if (read != null && read.isTimed() && row.notation().zone().equals(ZoneOffset.UTC)) {
-      return read.time();
-    }
-    Long wall = row.wallTime(datetime);
-    if (wall == null) {
-      return row.wallTime(date);
-    }
-    return wall == Times.startOfDay(wall) || row.notation().zone().equals(ZoneOffset.UTC)
-        ? wall
-        : row.time(datetime);
+    return Mended.wantsFirstRelease() ? OmopTimesOf01.time(row, date, datetime, read) : null;
   }
 }

@@ -8,6 +8,8 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.earlier.OmopTimesOf01;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.formats.table.When.Precision;
@@ -42,7 +44,7 @@ record People(Concepts concepts) {
     for (String tag : List.of("gender", "race", "ethnicity")) {
       concepts.tagRequired(entry, tag, row, tag + "_concept_id");
     }
-    Long former = formerBirth(row);
+    Long former = Mended.wantsFirstRelease() ? OmopTimesOf01.birth(row, fromParts(row)) : null;
     When birth = birth(row);
     if (birth != null && birth.isPartial()) {
       entry.note("the birth lacks its day or month; the first is taken");
@@ -74,15 +76,10 @@ record People(Concepts concepts) {
   /** A period holds its first and last dates whole, and one with no end has not ended. */
   void period(Row row, Entry entry) {
     When end = dateOf(PERIOD_END.of(row));
-    Long formerEnd = row.wallTime(PERIOD_END.date());
-    Fact period =
-        entry
-            .period(dateOf(PERIOD_START.of(row)), end)
-            .formerly(
-                row.wallTime(PERIOD_START.date()),
-                formerEnd == null ? null : Times.startOfDay(formerEnd) + Times.SECONDS_PER_DAY - 1,
-                Double.NaN,
-                "");
+    Fact period = entry.period(dateOf(PERIOD_START.of(row)), end);
+    if (Mended.wantsFirstRelease()) {
+      OmopTimesOf01.addToPeriod(period, row, PERIOD_START.date(), PERIOD_END.date());
+    }
     if (end == null) {
       entry.note("the period has no end, so it is open");
       period.open().tag(Tags.WRITTEN_END, Tags.NONE);
@@ -126,15 +123,5 @@ record People(Concepts concepts) {
       // Refused below, like a year out of range.
     }
     throw row.bad("year_of_birth", "the year, month and day of birth are no date");
-  }
-
-  /** Release 0.1 took the datetime's date if any part was missing. */
-  private static @Nullable Long formerBirth(Row row) {
-    When date = fromParts(row);
-    Long datetime = row.wallTime("birth_datetime");
-    if (datetime != null && (date == null || date.isPartial())) {
-      return Times.startOfDay(datetime);
-    }
-    return date == null ? null : date.date();
   }
 }

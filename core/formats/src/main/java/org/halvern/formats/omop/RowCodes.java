@@ -5,7 +5,7 @@ import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
-import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 
 /** The columns that say what a row is of: its standard concept, source concept and source value. */

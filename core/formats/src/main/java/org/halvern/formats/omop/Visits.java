@@ -9,7 +9,7 @@ import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
-import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;

@@ -17,8 +17,6 @@ import java.util.function.BinaryOperator;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DateOrder;
 import org.halvern.formats.Notation.DecimalMark;
-import org.halvern.formats.earlier.Mended;
-import org.halvern.formats.earlier.Release;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 

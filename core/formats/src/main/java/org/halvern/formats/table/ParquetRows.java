@@ -32,7 +32,6 @@ import java.util.stream.Collectors;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package org.halvern.formats.table;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 
 /** A row of a file, and after its own columns those that the file's folders give. */

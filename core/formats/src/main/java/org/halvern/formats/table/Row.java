@@ -6,7 +6,6 @@ import java.util.List;
 import org.halvern.formats.BadField;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
-import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package org.halvern.formats.earlier;
+package org.halvern.formats.table;
 
 import java.util.List;
 

@@ -1,12 +1,10 @@
-package org.halvern.formats.earlier;
+package org.halvern.formats.table;
 
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.halvern.formats.table.Row;
-import org.halvern.formats.table.Table;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * event's id is a hash of its content, so such a row is converted again by the old rules, to learn
  * the ids under which a site may hold it or its corrections.
  *
- * <p>Outside {@link #convert}, each mark just gives today's reading.
+ * <p>Outside {@link #convert}, each mark just gives today's reading, and no old rule runs.
  */
 public final class Mended {
   private static final class State {
     /** Null outside {@link #convert}. */
     @Nullable Release rules;
+
+    boolean wantsFirstRelease;
 
     final Set<Release> differing = EnumSet.noneOf(Release.class);
   }
@@ -38,6 +38,28 @@ public final class Mended {
     State state = STATE.get();
     state.differing.add(Release.R0_2);
     return state.rules == Release.R0_2 ? of02 : mended;
+  }
+
+  /** Likewise for an old rule that has to be run. */
+  public static <T> T in03By(T mended, Supplier<T> of02) {
+    return STATE.get().rules == null ? mended : in03(mended, of02.get());
+  }
+
+  /** Whether a conversion must also say what release 0.1 made of its row. */
+  public static boolean wantsFirstRelease() {
+    State state = STATE.get();
+    return state.rules != null || state.wantsFirstRelease;
+  }
+
+  /** Converts a FHIR resource, whose ids only release 0.1 took from its content. */
+  public static <T> T withFirstRelease(Supplier<T> conversion) {
+    State state = STATE.get();
+    state.wantsFirstRelease = true;
+    try {
+      return conversion.get();
+    } finally {
+      state.wantsFirstRelease = false;
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.halvern.formats.fhir.Elements.number;
 import static org.halvern.formats.fhir.Elements.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.halvern.formats.BadField;
 import org.halvern.formats.dataset.Codes;
 
 /** What release 0.1 read in a FHIR resource. */
@@ -21,10 +22,14 @@ public final class ResourcesOf01 {
   }
 
   public static double value(JsonNode result) {
-    return number(
-        result.has("valueInteger")
-            ? result.path("valueInteger")
-            : result.path("valueQuantity").path("value"));
+    try {
+      return number(
+          result.has("valueInteger")
+              ? result.path("valueInteger")
+              : result.path("valueQuantity").path("value"));
+    } catch (BadField _) {
+      return Double.NaN; // It refused the resource.
+    }
   }
 
   public static String unit(JsonNode result) {

@@ -17,7 +17,7 @@ Release 0.3 had solved this once for 0.2: `Mended` marked each place where the r
 
 ## What was built
 
-- `formats.earlier` holds `Mended` and the rules that were replaced whole: `MedsCodesOf03`, `TextResultsOf03` and `RowCodesOf03`. Small differences stay at their marks, `Mended.in03` and `Mended.in04`.
+- `formats.earlier` holds the rules that were replaced whole: `MedsCodesOf03`, `TextResultsOf03` and `RowCodesOf03`. Small differences stay at their marks, `Mended.in03` and `Mended.in04`.
 - A row gets a reading for each release that differed. `PreviousIds` ties 0.3's events to 0.2's, exactly as 0.3 did, and today's to 0.3's. So no rule compares today with 0.2, and a further release adds one link.
 - An event carries its former ids to the site. Where they do not all fit into 256 characters, those with a correction go first.
 - A first load of a source, at sites with no corrections, reads each row once and computes no old rule.
@@ -36,3 +36,28 @@ Two more lost events of sources that no earlier release had loaded. Ordering the
 ## What it left open
 
 A corrected event kept its old code, and a retracted open stay gained a lone discharge. [Carrying corrections over](carrying-corrections-over.md) mends both.
+
+## Keeping a first load out
+
+We had believed that a first load computes no old rule. That held for most of those of 0.2 and 0.3. Those of 0.1 ran for every row, and their results were thrown away.
+They now lie in `formats.earlier` too, and `table.Mended` is the gate to all. `OldRulesFenceTest` reads each format through a class loader of its own, and looks at which classes it needed. A rule on imports could not hold this, since today's code must name the old rule at the place where they differ.
+
+Closing the gate showed two places where an old rule had a say in today's result:
+
+- 0.1's reading of a FHIR quantity refused the value `"<5"`, which today's reading takes as a bound. Behind the gate it would have refused only later loads. It now refuses none.
+- Keyless rows of stays were ordered by a text that had 0.1's spelling of their codes, so a first load and a later one could have settled a tie differently. That spelling is left out.
+
+Some old rules stay outside the package:
+
+| What | Why |
+| --- | --- |
+| `PreviousIds`, `PreviousJoints`, `FormerIds` and `EndRows` | Moving them would make the fields of `Entry`, `Fact` and `Happening` public. The same test keeps a first load out of them. |
+| 0.1's code of a concept | It is kept with the concept, for a later load that has no `concept` table. So a first load must work it out. |
+| 0.1's kind of an OMOP or Synthea visit, and the marks of one line | They share today's tables, or choose between two values that are at hand. |
+| The site's `EarlierCorrections`, `RereadSearch` and `LegacyRows` | They need the comparison's insides, and act only on corrections or on `--instead-of legacy`. |
+
+## Rows that are no events
+
+Five kinds of stored row pose as retractions, and four kinds of record travel among a load's events. Each had its own test of an id or a tag, and the order of those tests at the site mattered.
+`ControlRow.in` and `LoadRecord.in` now decode them into sealed types, and the site switches over a load's records. No byte changed, which `ControlRowTest` and the kept folders hold. A flag in the stored row, as Kafka has for its control records, would have needed a new format and the old decoding too.
+A FHIR placeholder and the memos of 0.2 and 0.3 got no type, since nothing is read from them.

@@ -53,14 +53,29 @@ The checker never overlaps a loss of the ledger with a restore or a retirement, 
 One more cluster had TLS, three sites of three replicas, and a feed that sent a withdrawn patient 162 times. Six clients raced hiding against undoing while the ledger's leader was killed. Then three patients were erased beside two loads with `--deal --replace` and corrected rows, while a replica and a ledger node were down.
 Two clients kept asking for counts, members, index dates, attrition, breakdowns, `bySite`, `coverage`, `newSince`, reports and exports, on new and pinned snapshots. All 1,514 answers equalled those from before the patients were written.
 
-**One bug stays open.** A delta that brought an erased patient stopped, since the site still had the hashes of that patient's corrected rows and the purged kept rows no longer had the rows. It saves nothing and says why. `ErasedKeptRowsTest` marks it.
+**A needless stop.** A delta that brought an erased patient stopped, since the site still had the hashes of that patient's corrected rows and the purged kept rows no longer had the rows. That stop guards against a changed row that counts beside its correction. An erased patient's event never counts, so `Suspects` now passes over it.
 
 ## The bytes
 
 We searched every file of that cluster for the pseudonyms, a code, a unit, a tag, a value and event ids, also inside Zstandard frames and the kept rows' zlib streams. Before the erasure 34 files had some.
-Two did once the erasure was confirmed, and again after further loads: the kept FHIR rows of a merged record, with its id and its link to the erased pseudonym. That link stays, since the site must be sent that pseudonym to drop the record's later resources.
+Two did once the erasure was confirmed, and again after further loads: the kept FHIR rows of a merged record, with its id and its link to the erased pseudonym. We first thought that the link must stay, so that the site is sent that pseudonym and drops the record's later resources. [It need not](#a-stand-in-for-the-pseudonym).
 Segments pack ids and values into bits, so this search cannot see them there. That rests on `PurgeTest`.
 
 `WithdrawTest` failed once on a name in the ledger's table while a site was down. The ledger rightly keeps that site's names until it is back. Compression had hidden them, so that one look now passes over the tables.
 
 Of twelve ways of saving a list for `withdraw -f`, ten gave the same result, and the empty file was refused by name. The one under an ASCII locale broke our own script, and was not repeated.
+
+## A stand-in for the pseudonym
+
+The command can leave a merged record's resources out by itself. It only has to know that the record's survivor is erased.
+
+| Option | Outcome |
+| --- | --- |
+| Drop the link | The record's later resources would count under its own id. Not built. |
+| Mark the merged record as erased | The link may lie in the erased Patient, as `replaces`. Its next version could then not undo the merge, and another person's resources would stay out for good. Not built. |
+| Put a hash in place of the id | Chosen. A later version or deletion of that Patient finds the kept one by the hash. It shows no more than the hash that every site has. |
+
+The hash also replaces the id in other patients' `seealso` links and in a kept deletion of the Patient, which our search had not covered.
+Reading the code showed one more hole: a link may name a record by an identifier, and the purge dropped the Patient that had it. Both records of a merge now keep their hashed identifiers. `ErasedKeptRowsTest` has all four kinds of link.
+
+If the erased record is itself later merged into a third, a record that links to it stays out until it is sent again.

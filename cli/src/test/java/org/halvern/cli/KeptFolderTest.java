@@ -32,6 +32,16 @@ class KeptFolderTest {
   private static final Path ARCHIVES = Path.of("src/test/kept-folders");
   private static final String QUERY = "UNDER \"RX:1\" THEN WITHIN 90 DAYS \"LAB:1\" > 120";
 
+  /** Three placeholders, a dose that was not given, an order without its end, and an end row. */
+  private static final List<String> NOT_CARRIED_OVER_FROM_03 =
+      List.of(
+          "PERSON:death",
+          "PERSON:death",
+          "PERSON:death",
+          "NDC:00003089421",
+          "RXNORM:205323",
+          "SNOMED:302497006");
+
   private final TestCluster cluster = new TestCluster();
 
   static List<Path> archives() throws IOException {
@@ -136,19 +146,13 @@ class KeptFolderTest {
           .forEach(stops::add);
     }
     List<Event> reloaded = events();
-    // Three placeholders, a dose that was not given, an order without its end, and an end row.
+    boolean isOf03 = archive.endsWith("0.3.0.zip");
     List<Event> named =
         corrections.stream().filter(event -> stops.toString().contains(event.id())).toList();
     assertThat(named)
         .map(Event::code)
         .as("the corrections that cannot be carried over")
-        .containsExactlyInAnyOrder(
-            "PERSON:death",
-            "PERSON:death",
-            "PERSON:death",
-            "NDC:00003089421",
-            "RXNORM:205323",
-            "SNOMED:302497006");
+        .containsExactlyInAnyOrderElementsOf(isOf03 ? NOT_CARRIED_OVER_FROM_03 : List.of());
     assertThat(stops).as("the stops that --yes overrode").hasSameSizeAs(named);
     assertThat(reloaded).containsAll(named);
     assertThat(described(Fate.RETRACTED.among(reloaded))).as("revived").isEmpty();
@@ -159,7 +163,7 @@ class KeptFolderTest {
         .isEqualTo(
             described(
                 Fate.UNTOUCHED.among(reloaded).stream()
-                    .filter(event -> !event.code().equals("RXNORM:205323"))
+                    .filter(event -> !(isOf03 && event.code().equals("RXNORM:205323")))
                     .map(KeptDataSets::asOfCorrectedTwin)
                     .toList()));
     for (String format : KeptDataSets.SITES.keySet()) {

@@ -8,7 +8,7 @@ From reading the code and not run, unless a line says otherwise.
 - Two needless stops of `--deal` lose nothing: `--instead-of` at a site that never had that source, and `--replace` when only one site's share halves.
 - A merge does not move what 0.2.0 corrected of a resource with one event until a load has that resource. Nothing stored says whose event it was, and the upgrade's reload has every resource.
 - An HTTP write that is repeated after the file which corrected it was unloaded is saved. The unload has erased the id, so the site cannot tell it from a new write, which it must not acknowledge and drop.
-- A write below an extract's revision does get a hold (`HolderRows.of`; `TwoHoldersTest.aWriteBelowAnExtractsRevisionHoldsItToo`).
+- A write below an extract's revision does get a hold (`Hold.of`; `TwoHoldersTest.aWriteBelowAnExtractsRevisionHoldsItToo`).
 - A corrected birth [stays with the merged record](../bugs/fhir-merge-leaves-correction.md). Moving it would give the survivor two, and retracting it would lose an acknowledged write if the merge is undone.
 - A stay whose admission was retracted while it was open gets its discharge. A retraction names one event, and a first load less that event has the discharge.
 - `labs-q4-of-2024.csv` is refused as a shard, with the advice to rename it. Passing it would also pass one shard of 2,024.

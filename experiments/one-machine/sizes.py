@@ -24,15 +24,8 @@ from urllib.error import HTTPError
 from measure import COHORTS, FOLDER, call, settle
 
 SCALE = int(sys.argv[2])
-PATIENTS, FILE_PATIENTS, PERSONS, OMOP_ROWS = (
-    20_000 * SCALE,
-    2000 * SCALE,
-    100_000 * SCALE,
-    1_000_000 * SCALE,
-)
-CONCEPTS, EVENTS, CODES, TOKENS, AUDIT, SITES = (
-    n * SCALE for n in (500_000, 1000, 100, 50, 1000, 60)
-)
+PATIENTS, FILE_PATIENTS, PERSONS, OMOP_ROWS = (20_000 * SCALE, 2000 * SCALE, 100_000 * SCALE, 1_000_000 * SCALE)
+CONCEPTS, EVENTS, CODES, TOKENS, AUDIT, SITES = (n * SCALE for n in (500_000, 1000, 100, 50, 1000, 60))
 DEFINITIONS, REPORTS, WITHDRAWN = 100 * SCALE, 20 * SCALE, 1000 * SCALE
 HERE, HALVERN = Path(__file__).parent, Path(os.environ["HALVERN"])
 FILES = FOLDER.with_name(FOLDER.name + "-files")
@@ -44,9 +37,7 @@ DRUG_CODE, BLEED_CODE = (str((concept - 3_000_000) * 7919) for concept in (DRUG,
 STUDY = f'"SNOMED:{DRUG_CODE}" THEN WITHIN 30 DAYS "SNOMED:{BLEED_CODE}"'
 MEMBERS = {str(person) for person in range(1, PERSONS + 1) if person % 50 < 30}
 COUNT = len(MEMBERS)
-LONG = " OR ".join(
-    [f'"SNOMED:{DRUG_CODE}"', *(f'"NONE:{n}"' for n in range(CODES - 1))]
-)
+LONG = " OR ".join([f'"SNOMED:{DRUG_CODE}"', *(f'"NONE:{n}"' for n in range(CODES - 1))])
 SURVIVAL = f"""BY DAY; "SNOMED:{DRUG_CODE}" LASTING UNTIL THE END OF "OBSERVATION:period";
 REPORT TIME TO "SNOMED:{BLEED_CODE}" CALLED "Bleed";"""
 serial = itertools.count()
@@ -54,11 +45,7 @@ serial = itertools.count()
 
 def report(name, seconds, fault):
     if name or fault:
-        print(
-            f"{name}\t{seconds:.3f}",
-            *([f"WRONG: {fault}"] if fault else []),
-            flush=True,
-        )
+        print(f"{name}\t{seconds:.3f}", *([f"WRONG: {fault}"] if fault else []), flush=True)
 
 
 def program(name, line, expected=""):
@@ -66,21 +53,11 @@ def program(name, line, expected=""):
     output = FILES / "output"
     with output.open("w") as out:
         start = time.perf_counter()
-        done = subprocess.run(
-            map(str, line), stdout=out, stderr=subprocess.PIPE, text=True
-        )
+        done = subprocess.run(map(str, line), stdout=out, stderr=subprocess.PIPE, text=True)
         seconds = time.perf_counter() - start
     text = output.read_text()
-    right = done.returncode == 0 and (
-        expected(text) if callable(expected) else re.search(expected, text)
-    )
-    report(
-        name,
-        seconds,
-        ""
-        if right
-        else f"{line[1]} gave {done.returncode}, {text[-300:]!r} {done.stderr[-300:]!r}",
-    )
+    right = done.returncode == 0 and (expected(text) if callable(expected) else re.search(expected, text))
+    report(name, seconds, "" if right else f"{line[1]} gave {done.returncode}, {text[-300:]!r} {done.stderr[-300:]!r}")
     return text
 
 
@@ -93,42 +70,22 @@ def endpoint(node, request, body=lambda: None, name="", right=lambda _: True, ru
     """The median, after one untimed request. A {} in the path stands for a new number each time."""
     method, path = request.split()
     try:
-        replies = [
-            call(node, path.format(next(serial)), body(), method)
-            for _ in range(runs + 1)
-        ][1:]
+        replies = [call(node, path.format(next(serial)), body(), method) for _ in range(runs + 1)][1:]
         answer = replies[-1][1]
-        fault = (
-            ""
-            if right(json.loads(answer) if answer.startswith(b'{"') else answer)
-            else answer[:300]
-        )
-        report(
-            f"{request} {name}".strip(),
-            statistics.median(millis for millis, _ in replies) / 1000,
-            fault,
-        )
+        fault = "" if right(json.loads(answer) if answer.startswith(b'{"') else answer) else answer[:300]
+        report(f"{request} {name}".strip(), statistics.median(millis for millis, _ in replies) / 1000, fault)
     except HTTPError as failure:
         report(f"{request} {name}".strip(), 0, f"{failure.code} {failure.read()[:300]}")
 
 
 def new_token():
     digest = hashlib.sha256(os.urandom(16)).hexdigest()
-    return {
-        "hash": digest,
-        "roles": ["counts"],
-        "expires": f"{time.gmtime().tm_year + 1}-01-01T00:00:00Z",
-    }
+    return {"hash": digest, "roles": ["counts"], "expires": f"{time.gmtime().tm_year + 1}-01-01T00:00:00Z"}
 
 
 def new_events():
     event = {"code": "TIMING:1", "time": "2024-01-01"}
-    return {
-        "events": [
-            {"id": f"t{next(serial)}", "patient": f"t{n % 100}", **event}
-            for n in range(EVENTS)
-        ]
-    }
+    return {"events": [{"id": f"t{next(serial)}", "patient": f"t{n % 100}", **event} for n in range(EVENTS)]}
 
 
 def write_study():
@@ -136,18 +93,9 @@ def write_study():
         return date(2020, 1, 1) + timedelta(number)
 
     tables = {
-        "person": (
-            "gender_concept_id,year_of_birth",
-            lambda p: f"{8507 + p % 2 * 25},{1930 + p % 70}",
-        ),
-        "observation_period": (
-            "{}_start_date,{}_end_date",
-            lambda _: "2018-01-01,2023-12-31",
-        ),
-        "drug_exposure": (
-            "drug_concept_id,{}_start_date",
-            lambda p: f"{DRUG},{day(p % 700)}",
-        ),
+        "person": ("gender_concept_id,year_of_birth", lambda p: f"{8507 + p % 2 * 25},{1930 + p % 70}"),
+        "observation_period": ("{}_start_date,{}_end_date", lambda _: "2018-01-01,2023-12-31"),
+        "drug_exposure": ("drug_concept_id,{}_start_date", lambda p: f"{DRUG},{day(p % 700)}"),
         "condition_occurrence": (
             "condition_concept_id,condition_start_date",
             lambda p: f"{BLEED},{day(p % 700 + 1 + p % 50)}",
@@ -157,9 +105,7 @@ def write_study():
     for table, (columns, cells) in tables.items():
         with (FILES / f"study/{table}.csv").open("w") as out:
             print("person_id," + columns.replace("{}", table), file=out)
-            out.writelines(
-                f"{person},{cells(person)}\n" for person in range(1, PERSONS + 1)
-            )
+            out.writelines(f"{person},{cells(person)}\n" for person in range(1, PERSONS + 1))
     concepts = f"concept_id,vocabulary_id,concept_code\n{DRUG},SNOMED,{DRUG_CODE}\n{BLEED},SNOMED,{BLEED_CODE}\n"
     (FILES / "study/concept.csv").write_text(concepts)
 
@@ -167,17 +113,11 @@ def write_study():
 def write_atlas():
     """The manual's example, with the study's concepts among many others."""
     definition = json.loads((HERE / "../../docs/example/atlas.json").read_text())
-    for concept_set, concept in zip(
-        definition["ConceptSets"], (DRUG, BLEED), strict=True
-    ):
+    for concept_set, concept in zip(definition["ConceptSets"], (DRUG, BLEED), strict=True):
         numbers = [concept - 3_000_000, *range(30_000, 30_000 + 3 * CODES, 3)]
         concept_set["expression"]["items"] = [
             {
-                "concept": {
-                    "CONCEPT_ID": 3_000_000 + n,
-                    "VOCABULARY_ID": "SNOMED",
-                    "CONCEPT_CODE": str(n * 7919),
-                },
+                "concept": {"CONCEPT_ID": 3_000_000 + n, "VOCABULARY_ID": "SNOMED", "CONCEPT_CODE": str(n * 7919)},
                 "includeDescendants": True,
             }
             for n in numbers
@@ -189,49 +129,19 @@ def start():
     FILES.mkdir()
     write_study()
     write_atlas()
-    command(
-        "up",
-        "--sites",
-        5,
-        "--replicas",
-        1,
-        "--first-port",
-        os.getenv("FIRST_PORT", "24500"),
-        name="up, new",
-    )
+    command("up", "--sites", 5, "--replicas", 1, "--first-port", os.getenv("FIRST_PORT", "24500"), name="up, new")
     command("load", "--deal", "--source", "study", FILES / "study", name="load --deal")
 
 
 def fill():
     for form, rows in (("vocabulary", CONCEPTS), ("omop-csv", OMOP_ROWS)):
-        subprocess.run(
-            [sys.executable, HERE / "datasets.py", form, str(rows), FILES / form],
-            check=True,
-        )
+        subprocess.run([sys.executable, HERE / "datasets.py", form, str(rows), FILES / form], check=True)
     command("generate", "--patients", PATIENTS)
-    command(
-        "bench",
-        "--mode",
-        "serial",
-        "--queries",
-        50,
-        "--warm-up",
-        0,
-        "--checks-per-shape",
-        0,
-        expected="PASS",
-    )
+    command("bench", "--mode", "serial", "--queries", 50, "--warm-up", 0, "--checks-per-shape", 0, expected="PASS")
     patients = ("--from-patient", PATIENTS, "--patients", PATIENTS + FILE_PATIENTS)
-    command(
-        "generate --sites a --out", FILES, *patients, name="generate --out", folder=None
-    )
+    command("generate --sites a --out", FILES, *patients, name="generate --out", folder=None)
     load = "load --site site-05"
-    command(
-        load,
-        FILES / "a.csv",
-        name="load, event file",
-        expected=r"([\d,]+) rows read, \1 new",
-    )
+    command(load, FILES / "a.csv", name="load, event file", expected=r"([\d,]+) rows read, \1 new")
     command(load, FILES / "a.csv", name="load, event file again", expected=" 0 new")
     (FILES / "a.csv").unlink()
     omop = (load, "--ids", "local", FILES / "omop-csv")
@@ -248,17 +158,11 @@ def fill():
 
 def has_members(archive):
     files = zipfile.ZipFile(io.BytesIO(archive))
-    return is_cohort(
-        files.read(
-            next(name for name in files.namelist() if name.endswith(".csv"))
-        ).decode()
-    )
+    return is_cohort(files.read(next(name for name in files.namelist() if name.endswith(".csv"))).decode())
 
 
 def is_cohort(table):
-    return sorted(line.split(",")[0] for line in table.splitlines()[1:]) == sorted(
-        MEMBERS
-    )
+    return sorted(line.split(",")[0] for line in table.splitlines()[1:]) == sorted(MEMBERS)
 
 
 def newest_snapshot() -> str:
@@ -267,112 +171,48 @@ def newest_snapshot() -> str:
 
 def query_endpoints():
     def query(name, fields, right=lambda _: True, count=COUNT):
-        endpoint(
-            GATEWAY,
-            "POST /v1/queries",
-            lambda: fields,
-            name,
-            lambda got: got["count"] == count and right(got),
-        )
+        endpoint(GATEWAY, "POST /v1/queries", lambda: fields, name, lambda got: got["count"] == count and right(got))
 
     atlas = json.loads((FILES / "atlas.json").read_text())
     study = {"query": STUDY}
     query("count", study)
     query("many codes", {"query": LONG}, count=PERSONS)
     query("UNDER", {"query": f'UNDER "LOINC:1156-6" AND ({STUDY})'})
-    query(
-        "members", study | {"members": True}, lambda got: set(got["members"]) == MEMBERS
-    )
+    query("members", study | {"members": True}, lambda got: set(got["members"]) == MEMBERS)
     for extra in ("index", "attrition", "breakdown", "explain"):
         query(extra, study | {extra: True})
     query("atlas", {"atlas": atlas})
     query("bySite", study | {"bySite": True}, lambda got: len(got["bySite"]) == 5)
     query("sites", study | {"sites": [f"site-0{number}" for number in range(1, 6)]})
     covered = lambda got: sum(row["patients"] for row in got["coverage"])  # noqa: E731
-    query(
-        "coverage", study | {"coverage": True}, lambda got: covered(got) == 2 * PERSONS
-    )
-    query(
-        "coverage of many codes",
-        {"query": LONG, "coverage": True},
-        lambda got: covered(got) == PERSONS,
-        PERSONS,
-    )
-    query(
-        "newSince",
-        study | {"newSince": newest_snapshot()},
-        lambda got: got["left"] == 0,
-        count=0,
-    )
+    query("coverage", study | {"coverage": True}, lambda got: covered(got) == 2 * PERSONS)
+    query("coverage of many codes", {"query": LONG, "coverage": True}, lambda got: covered(got) == PERSONS, PERSONS)
+    query("newSince", study | {"newSince": newest_snapshot()}, lambda got: got["left"] == 0, count=0)
     rows = "".join(
-        f'REPORT "SNOMED:{BLEED_CODE}" WITHIN {days} DAYS AFTER IT CALLED "{days}";'
-        for days in range(1, REPORTS + 1)
+        f'REPORT "SNOMED:{BLEED_CODE}" WITHIN {days} DAYS AFTER IT CALLED "{days}";' for days in range(1, REPORTS + 1)
     )
     bled = [min(days, 30) * COUNT // 30 for days in range(1, REPORTS + 1)]
-    query(
-        "reports",
-        {"query": f"{STUDY}; {rows}"},
-        lambda got: [row["count"] for row in got["reports"]] == bled,
-    )
-    query(
-        "survival",
-        {"query": SURVIVAL},
-        lambda got: got["reports"][0]["events"] == PERSONS,
-        PERSONS,
-    )
+    query("reports", {"query": f"{STUDY}; {rows}"}, lambda got: [row["count"] for row in got["reports"]] == bled)
+    query("survival", {"query": SURVIVAL}, lambda got: got["reports"][0]["events"] == PERSONS, PERSONS)
     endpoint(GATEWAY, "POST /v1/cohorts", lambda: study, right=has_members)
-    endpoint(
-        GATEWAY, "POST /v1/cohorts", lambda: {"atlas": atlas}, "atlas", has_members
-    )
-    endpoint(
-        GATEWAY,
-        "POST /v1/readings",
-        lambda: {"query": LONG},
-        right=lambda got: DRUG_CODE in got["reading"],
-    )
-    endpoint(
-        GATEWAY,
-        "POST /v1/readings",
-        lambda: {"atlas": atlas},
-        "atlas",
-        lambda got: DRUG_CODE in got["query"],
-    )
+    endpoint(GATEWAY, "POST /v1/cohorts", lambda: {"atlas": atlas}, "atlas", has_members)
+    endpoint(GATEWAY, "POST /v1/readings", lambda: {"query": LONG}, right=lambda got: DRUG_CODE in got["reading"])
+    endpoint(GATEWAY, "POST /v1/readings", lambda: {"atlas": atlas}, "atlas", lambda got: DRUG_CODE in got["query"])
 
 
 def other_endpoints():
-    for path in (
-        "/health",
-        "/ready",
-        "/v1/status",
-        "/v1/token",
-        "/v1/sites",
-        "/metrics",
-        "/openapi.yaml",
-        "/",
-    ):
+    for path in ("/health", "/ready", "/v1/status", "/v1/token", "/v1/sites", "/metrics", "/openapi.yaml", "/"):
         endpoint(GATEWAY, "GET " + path)
     for words in ("LOINC:17", "celecoxib+oral+lung", "c"):
-        endpoint(
-            GATEWAY, "GET /v1/codes?search=" + words, right=lambda got: got["codes"]
-        )
-    endpoint(
-        GATEWAY,
-        "GET /v1/codes?search=celecoxbi",
-        right=lambda got: got["nearMisses"]["search"] == "celecoxib",
-    )
+        endpoint(GATEWAY, "GET /v1/codes?search=" + words, right=lambda got: got["codes"])
+    endpoint(GATEWAY, "GET /v1/codes?search=celecoxbi", right=lambda got: got["nearMisses"]["search"] == "celecoxib")
     for name, system in (("known", "LOINC"), ("misspelt", "LIONC")):
         codes = {"codes": [f"{system}:{1000 + n}-{n % 10}" for n in range(CODES)]}
         known = [name == "known"] * CODES
         right = lambda got: [code["known"] for code in got["codes"]] == known  # noqa: E731
         endpoint(GATEWAY, "POST /v1/code-names", lambda: codes, name, right)
     ids = "".join(f"{person}\n" for person in range(1, PERSONS + 1)).encode()
-    endpoint(
-        GATEWAY,
-        "POST /v1/sites/site-01/shared-ids",
-        lambda: ids,
-        right=lambda got: got["plainNumbers"],
-        runs=1,
-    )
+    endpoint(GATEWAY, "POST /v1/sites/site-01/shared-ids", lambda: ids, right=lambda got: got["plainNumbers"], runs=1)
     endpoint(GATEWAY, "GET /v1/sign-in")
     endpoint(GATEWAY, "GET /v1/vocabularies")
     endpoint(GATEWAY, "GET /v1/vocabularies/1", runs=1)
@@ -381,28 +221,11 @@ def other_endpoints():
     endpoint(SITE, "GET /v1/sources", right=lambda got: "study" in got["sources"])
     endpoint(SITE, "GET /v1/sources/study", right=lambda got: got["ids"] == "NETWORK")
     endpoint(SITE, "GET /v1/sources/study/corrections")
-    endpoint(
-        SITE,
-        "GET /v1/export",
-        right=lambda got: got.count(b"TIMING:1") == 6 * EVENTS,
-        runs=1,
-    )
-    endpoint(
-        SITE,
-        "GET /v1/backup",
-        right=lambda got: not zipfile.ZipFile(io.BytesIO(got)).testzip(),
-        runs=1,
-    )
+    endpoint(SITE, "GET /v1/export", right=lambda got: got.count(b"TIMING:1") == 6 * EVENTS, runs=1)
+    endpoint(SITE, "GET /v1/backup", right=lambda got: not zipfile.ZipFile(io.BytesIO(got)).testzip(), runs=1)
     endpoint(SITE, "GET /v1/audit", name="at a site", right=lambda got: got["entries"])
     endpoint(LEDGER, "GET /v1/audit?who=nobody", right=lambda got: not got["entries"])
-    for path in (
-        "audit",
-        "audit/1",
-        "admin/ledger",
-        "admin/tokens",
-        "admin/audit/archives",
-        "admin/backup",
-    ):
+    for path in ("audit", "audit/1", "admin/ledger", "admin/tokens", "admin/audit/archives", "admin/backup"):
         endpoint(LEDGER, "GET /v1/" + path)
     endpoint(LEDGER, "PUT /v1/admin/tokens/new-{}", new_token)
     endpoint(LEDGER, "DELETE /v1/admin/tokens/many-0")
@@ -412,24 +235,12 @@ def other_endpoints():
 def saved_definitions() -> None:
     for number in range(DEFINITIONS):
         call(GATEWAY, "/v1/definitions", {"name": f"list-{number}", "query": LONG})
-    endpoint(
-        GATEWAY,
-        "POST /v1/definitions",
-        lambda: {"name": f"new-{next(serial)}", "query": LONG},
-    )
+    endpoint(GATEWAY, "POST /v1/definitions", lambda: {"name": f"new-{next(serial)}", "query": LONG})
     command("definitions save", "study", STUDY, expected="study@1")
     for path in ("", "?brief=true", f"?search={BLEED_CODE}", "/study@1"):
-        endpoint(
-            GATEWAY, "GET /v1/definitions" + path, right=lambda got: "study" in str(got)
-        )
+        endpoint(GATEWAY, "GET /v1/definitions" + path, right=lambda got: "study" in str(got))
     saved = {"query": 'SAVED "study@1"'}
-    endpoint(
-        GATEWAY,
-        "POST /v1/queries",
-        lambda: saved,
-        "SAVED",
-        lambda got: got["count"] == COUNT,
-    )
+    endpoint(GATEWAY, "POST /v1/queries", lambda: saved, "SAVED", lambda got: got["count"] == COUNT)
     command("definitions list", expected="study")
     command("definitions show", "study@1", expected=BLEED_CODE)
 
@@ -438,13 +249,7 @@ def withdrawals() -> None:
     """It erases members, so no step that expects COUNT may follow."""
 
     def count(name: str, expected: int) -> None:
-        endpoint(
-            GATEWAY,
-            "POST /v1/queries",
-            lambda: {"query": STUDY},
-            name,
-            lambda got: got["count"] == expected,
-        )
+        endpoint(GATEWAY, "POST /v1/queries", lambda: {"query": STUDY}, name, lambda got: got["count"] == expected)
 
     patients = FILES / "withdrawn.txt"
     patients.write_text("\n".join(sorted(MEMBERS)[:WITHDRAWN]))
@@ -454,40 +259,21 @@ def withdrawals() -> None:
     count("after the undo", COUNT)
     command("withdraw --erase", "-f", patients)
     count("with some erased", COUNT - WITHDRAWN)
-    endpoint(
-        GATEWAY, "GET /v1/withdrawals", right=lambda got: len(got) == 32 * WITHDRAWN
-    )
+    endpoint(GATEWAY, "GET /v1/withdrawals", right=lambda got: len(got) == 32 * WITHDRAWN)
     endpoint(SITE, "GET /v1/erasures", right=lambda got: len(got) == 32 * WITHDRAWN)
     endpoint(LEDGER, "GET /v1/admin/withdrawals", right=lambda got: got["complete"])
-    endpoint(
-        LEDGER,
-        "POST /v1/admin/withdrawals",
-        lambda: {"patients": [f"nobody-{next(serial)}"]},
-    )
+    endpoint(LEDGER, "POST /v1/admin/withdrawals", lambda: {"patients": [f"nobody-{next(serial)}"]})
 
 
 def clients():
     """Each program times its own calls, and prints lines as this one does."""
-    port = re.search(
-        rf"name: {GATEWAY},.*http: (\d+)", (FOLDER / "cluster.yaml").read_text()
-    )[1]
+    port = re.search(rf"name: {GATEWAY},.*http: (\d+)", (FOLDER / "cluster.yaml").read_text())[1]
     os.environ["HALVERN_TOKEN"] = (FOLDER / "admin.token").read_text().strip()
-    java = [
-        Path(os.environ["JAVA_HOME"], "bin/java"),
-        "-cp",
-        HALVERN.parent / "../lib/halvern-cli.jar",
-    ]
-    for line in (
-        [*java, "JavaClient.java"],
-        [sys.executable, "python_client.py"],
-        ["Rscript", "r_client.R"],
-    ):
+    java = [Path(os.environ["JAVA_HOME"], "bin/java"), "-cp", HALVERN.parent / "../lib/halvern-cli.jar"]
+    for line in ([*java, "JavaClient.java"], [sys.executable, "python_client.py"], ["Rscript", "r_client.R"]):
         if shutil.which(line[0]):
             arguments = (f"http://127.0.0.1:{port}", STUDY, COUNT, FOLDER)
-            print(
-                program("", [*line[:-1], HERE / "clients" / line[-1], *arguments]),
-                end="",
-            )
+            print(program("", [*line[:-1], HERE / "clients" / line[-1], *arguments]), end="")
 
 
 def reading_commands():
@@ -502,21 +288,12 @@ def reading_commands():
     command("codes", "celecoxib", "oral", "lung", expected="celecoxib")
     count = f"{COUNT:,}".replace(",", ",?")
     command("query", STUDY, expected=count)
-    command(
-        "query --index", STUDY, expected=lambda text: len(text.splitlines()) >= COUNT
-    )
+    command("query --index", STUDY, expected=lambda text: len(text.splitlines()) >= COUNT)
     command("query --atlas", FILES / "atlas.json", expected=count)
     command("atlas", FILES / "atlas.json", expected=DRUG_CODE)
     table = FILES / "cohort.csv"
-    command(
-        "cohort", "--out", table, STUDY, expected=lambda _: is_cohort(table.read_text())
-    )
-    command(
-        "export",
-        "--site",
-        "site-01",
-        expected=lambda text: text.count("TIMING:1") == 6 * EVENTS,
-    )
+    command("cohort", "--out", table, STUDY, expected=lambda _: is_cohort(table.read_text()))
+    command("export", "--site", "site-01", expected=lambda text: text.count("TIMING:1") == 6 * EVENTS)
     command("verify", STATIN)
     tomorrow = date.today() + timedelta(1)
     command("archive-audit", "--before", tomorrow, FILES / "audit")
@@ -544,12 +321,7 @@ def operating_commands():
     command("backup --ledger", FILES / "ledger.zip")
     lose("ledger-1", "ledger-2", "ledger-3")
     command("rebuild-ledger", "--backup", FILES / "ledger.zip")
-    command(
-        "query --wait 60s",
-        STUDY,
-        name="query, after all that",
-        expected=f"{COUNT:,}".replace(",", ",?"),
-    )
+    command("query --wait 60s", STUDY, name="query, after all that", expected=f"{COUNT:,}".replace(",", ",?"))
 
 
 def commands_without_a_cluster() -> None:
@@ -562,20 +334,8 @@ def commands_without_a_cluster() -> None:
 
 try:
     start()
-    reading = (
-        query_endpoints,
-        other_endpoints,
-        saved_definitions,
-        clients,
-        reading_commands,
-    )
-    everything = (
-        fill,
-        *reading,
-        operating_commands,
-        withdrawals,
-        commands_without_a_cluster,
-    )
+    reading = (query_endpoints, other_endpoints, saved_definitions, clients, reading_commands)
+    everything = (fill, *reading, operating_commands, withdrawals, commands_without_a_cluster)
     for step in (clients,) if sys.argv[3:] else everything:
         step()
 finally:

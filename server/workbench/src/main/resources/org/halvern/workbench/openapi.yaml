@@ -44,7 +44,7 @@ paths:
                 timeoutMs: {$ref: "#/components/schemas/Timeout"}
                 waitMs: {$ref: "#/components/schemas/Wait"}
                 runId: {type: string, description: A new random name for this request.}
-                countOf: {type: string, description: "Asks only for the count of the request with this runId, on its snapshot. Repeat its query or atlas, sites and newSince."}
+                countOf: {type: string, description: "Asks only for the count of the request with this runId, on its snapshot. Repeat its query or atlas, sites and newSince, to the same gateway. It costs no query, works once for each run, and gets 404 if the run is not there."}
                 explain: {type: boolean, default: false, description: Passed over without the role members.}
       responses:
         "200":
@@ -1274,7 +1274,7 @@ components:
         status: {const: complete}
         count: {$ref: "#/components/schemas/Count"}
         unmatchedCodes: {$ref: "#/components/schemas/Texts"}
-        unmatchedTags: {$ref: "#/components/schemas/Texts"}
+        unmatchedTags: {$ref: "#/components/schemas/Texts", description: "Tags that no event of their codes has. The first 128 are checked."}
         reports: {type: array, items: {$ref: "#/components/schemas/Report"}, description: "If the query has any, in its order."}
         left: {$ref: "#/components/schemas/Count", description: "With newSince, those who were members then and are none now."}
         coverage:

@@ -52,13 +52,21 @@ def bench(machine: Machine, options: argparse.Namespace, words: list[str]) -> No
         raise SystemExit(Path(f"{options.stem}.log").read_text()[-500:])
 
 
+def jcmd(pid: int, *words: str) -> None:
+    subprocess.Popen(
+        [Path(f"/proc/{pid}/exe").resolve().with_name("jcmd"), str(pid), *words], stdout=subprocess.DEVNULL
+    )
+
+
 def watch(machine: Machine, options: argparse.Namespace, clock: Clock) -> None:
-    clock.wait_for(0)
+    for name, pid in machine.pids().items() if options.pauses else ():
+        jcmd(pid, "VM.log", f"output={options.stem}-{name}.pauses", "what=safepoint", "decorators=timemillis")
+    clock.wait_for(-2)
     for name, pid in machine.pids().items():
         if options.profile and name.startswith(PROFILED):
-            jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
-            recording = ("settings=profile", f"duration={clock.seconds - 10}s", f"filename={options.stem}-{name}.jfr")
-            subprocess.Popen([jcmd, str(pid), "JFR.start", *recording], stdout=subprocess.DEVNULL)
+            recording = ("settings=profile", f"duration={clock.seconds}s", f"filename={options.stem}-{name}.jfr")
+            jcmd(pid, "JFR.start", *recording)
+    clock.wait_for(0)
     Path(f"{options.stem}-threads.json").write_text(json.dumps(threads.measure(machine.pids, clock.seconds)))
 
 
@@ -95,6 +103,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=5, help="seconds of writes before the timed part")
     parser.add_argument("--label", help="names the results, in place of the setting's name")
     parser.add_argument("--profile", action="store_true", help="records some nodes with JFR")
+    parser.add_argument("--pauses", action="store_true", help="logs every node's pauses, from now until it stops")
     parser.add_argument("--at", type=float, default=0, help="waits until this Unix time, so that steps can be queued")
     options, words = parser.parse_known_args()
     time.sleep(max(0, options.at - time.time()))

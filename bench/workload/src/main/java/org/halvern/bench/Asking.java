@@ -10,8 +10,16 @@ import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.Workload;
 import org.jspecify.annotations.Nullable;
 
-/** What each query of a run asks for besides its form, and how long it may take. */
-public record Asking(Set<Extra> extras, Duration timeout) {
+/**
+ * What each query of a run asks for besides its form, and how long it may take.
+ *
+ * @param patience how long it may wait for its turn, or for a missing site
+ */
+public record Asking(Set<Extra> extras, Duration timeout, Duration patience) {
+  public Asking(Set<Extra> extras, Duration timeout) {
+    this(extras, timeout, Duration.ZERO);
+  }
+
   /** Each is the request's option of that name. An export takes none. */
   public enum Extra {
     ATTRITION,
@@ -25,10 +33,11 @@ public record Asking(Set<Extra> extras, Duration timeout) {
   Received ask(
       HalvernClient client, Workload.Item query, AnswerForm form, @Nullable String snapshotId) {
     JsonNode definition = query.shape().definition();
-    QueryRequest plain =
+    QueryRequest timed =
         (definition == null ? QueryRequest.of(query.text()) : QueryRequest.ofAtlas(definition))
             .withTimeout(timeout)
             .atSnapshot(snapshotId);
+    QueryRequest plain = patience.isZero() ? timed : timed.withWait(patience);
     QueryRequest request = plain;
     for (Extra extra : extras) {
       request = request.with(extra.name().toLowerCase(Locale.ROOT), true);

@@ -15,6 +15,7 @@ import org.halvern.bench.Benchmark;
 import org.halvern.bench.Benchmark.Mode;
 import org.halvern.bench.Report;
 import org.halvern.bench.Target;
+import org.halvern.cli.common.Durations;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.cli.common.NetworkVocabulary;
@@ -72,6 +73,12 @@ public final class BenchCommand extends HalvernCommand {
       paramLabel = "N",
       description = "Each query's deadline (default: ${DEFAULT-VALUE}).")
   private int timeoutMillis = 9_000;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "Each query waits so long for its turn, as with `query --wait`.")
+  private @Nullable String wait;
 
   @Option(
       names = "--forms",
@@ -193,7 +200,10 @@ public final class BenchCommand extends HalvernCommand {
         (int) count,
         queriesPerHour,
         Duration.ofSeconds(seconds),
-        new Asking(extras, Duration.ofMillis(timeoutMillis)),
+        new Asking(
+            extras,
+            Duration.ofMillis(timeoutMillis),
+            wait == null ? Duration.ZERO : Durations.parse("--wait", wait)),
         workload.warmUpShapes(),
         workload.warmUp(),
         alreadyWarm,

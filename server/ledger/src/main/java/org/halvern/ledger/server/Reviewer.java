@@ -158,7 +158,7 @@ final class Reviewer implements AutoCloseable {
                         || (awaitsQuorum && mayYetVouch(witness, doubts))
                         || unconfirmed.stream().anyMatch(site -> site.equals(witness.site())))
             .toList();
-    Map<NodeConfig, Testimony> heard = testimonies.gather(asked);
+    Map<NodeConfig, Testimony> heard = testimonies.gather(asked, continuity.silentNodes());
     Review review = judge(heard, cluster, doubts, afterRestart);
     if (isNews(review, doubts)) {
       // The marks were heard before this entry, so a leader that was merely deposed now has them.

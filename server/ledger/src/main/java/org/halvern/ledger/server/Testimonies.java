@@ -33,16 +33,22 @@ final class Testimonies {
     this.node = node;
   }
 
-  /** Asks those that owe no answer yet, and returns the latest answers of all nodes. */
-  Map<NodeConfig, Testimony> gather(List<NodeConfig> witnesses) {
+  /**
+   * Asks those that owe no answer yet, and returns the latest answers of all nodes.
+   *
+   * @param silent the nodes that the election has just waited for in vain
+   */
+  Map<NodeConfig, Testimony> gather(List<NodeConfig> witnesses, List<String> silent) {
     List<CompletableFuture<Testimony>> calls = new ArrayList<>();
     for (NodeConfig witness : witnesses) {
       if (!asked.containsKey(witness)) {
-        calls.add(
+        CompletableFuture<Testimony> call =
             node.rpcClient()
-                .callDirect(
-                    witness, LedgerMethods.TESTIFY, Nothing.getDefaultInstance(), PATIENCE));
-        asked.put(witness, calls.getLast());
+                .callDirect(witness, LedgerMethods.TESTIFY, Nothing.getDefaultInstance(), PATIENCE);
+        asked.put(witness, call);
+        if (!silent.contains(witness.name())) {
+          calls.add(call);
+        }
       }
     }
     CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))

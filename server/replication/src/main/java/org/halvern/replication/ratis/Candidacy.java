@@ -21,6 +21,8 @@ final class Candidacy {
   /** Nobody is turned down twice in a row, since this member may be unable to win. */
   private final Set<String> turnedDown = ConcurrentHashMap.newKeySet();
 
+  private final Set<Thread> preVoters = ConcurrentHashMap.newKeySet();
+
   Candidacy(RatisMember member) {
     this.member = member;
   }
@@ -31,6 +33,19 @@ final class Candidacy {
 
   void endAsking(String node) {
     asked.remove(node);
+  }
+
+  void beginPreVote() {
+    preVoters.add(Thread.currentThread());
+  }
+
+  synchronized void endPreVote() {
+    preVoters.remove(Thread.currentThread());
+  }
+
+  /** Ratis notices that its election is over only once a call returns, or the round times out. */
+  synchronized void abandonPreVotes() {
+    preVoters.forEach(Thread::interrupt);
   }
 
   boolean goesBefore(String rival, RequestVoteRequestProto request) {

@@ -60,6 +60,10 @@ final class RaftCalls {
     }
     takeTurn(Votes.TIMEOUT);
     try {
+      if (request.getCandidateTerm() > member.term()) {
+        // The vote waits for this member's own election to end, which may outlast the candidate's.
+        member.candidacy().abandonPreVotes();
+      }
       RequestVoteRequestProto booked = forKnownMember(request);
       RequestVoteReplyProto reply = member.server().requestVote(booked);
       if (reply.getServerReply().getSuccess()) {

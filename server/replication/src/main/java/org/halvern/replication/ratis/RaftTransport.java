@@ -81,13 +81,24 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    member.requireMayCampaign();
-    if (!request.getPreVote()) {
-      // An earlier election could otherwise raise the term of this one's winner.
-      ElectionThreads.awaitAtMost(1, member.division());
-      member.calls().awaitTurn();
-      member.folder().sync(/* hasVoted= */ true); // The candidate's own vote.
+    if (request.getPreVote()) {
+      member.candidacy().beginPreVote();
+      try {
+        member.requireMayCampaign();
+        return ask(request);
+      } finally {
+        member.candidacy().endPreVote();
+      }
     }
+    member.requireMayCampaign();
+    // An earlier election could otherwise raise the term of this one's winner.
+    ElectionThreads.awaitAtMost(1, member.division());
+    member.calls().awaitTurn();
+    member.folder().sync(/* hasVoted= */ true); // The candidate's own vote.
+    return ask(request);
+  }
+
+  private RequestVoteReplyProto ask(RequestVoteRequestProto request) throws IOException {
     String voter = Votes.voterOf(request);
     member.candidacy().beginAsking(voter);
     try {

@@ -105,3 +105,19 @@ A site that is configured but has never started is missing after such a restart 
 - A hospital's first write would wait for other hospitals.
 
 Taking the site out of `cluster.yaml` until it can start has none of these faults.
+
+## A second look at the waits
+
+After [the rule on vouching](who-vouches-for-the-ledger.md) changed, we went through them again on paper. In each, the running nodes hold exactly what they would in a history where going on loses something that a silent node still has.
+
+| Wait | The history that looks the same |
+| --- | --- |
+| D is down, R has restarted, and a site is dead | D and R committed that site's write without U, and R was rolled back. |
+| A site has one replica up | The other two acknowledged a write, and the ledger was rolled back. |
+| A site is laid out, and never started | It was added, took writes and kept a withdrawal, and everyone else went back to before that. |
+| A replaced replica is awaited | It was part of the quorum that synced the last mark, and the replicas that answer are older copies. |
+
+So no rule at the time of the restart can end them. Only more work before each acknowledgment can, as pacts tried for the first. For the third, sites that kept running could witness each `add-site`. That would not help after a power cut, and was not built.
+
+Five ledger nodes avoid the first, and the others too if they restart in turn. `layout` now makes five when `--ledger-hosts` names at least five machines.
+It does not when the ledger shares `--hosts`: the two further nodes would go to a second hospital, with the pseudonyms and the secret of withdrawals.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LayoutTest {
   @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      --hosts=a,b,c --ledger-hosts=h1,h2,h3,h4,h5             | 5
+      --hosts=a,b,c --ledger-hosts=h1,h2,h3,h4,h5 --ledgers=3 | 3
+      --hosts=a,b,c --ledger-hosts=h1,h2,h3,h4,h4             | 3
+      --hosts=a,b,c,d,e,f                                     | 3
+      """)
+  void theLedgerGetsFiveNodesOnFiveHostsOfItsOwn(String options, int nodes) throws Exception {
+    layOut("--sites=north " + options).succeeded();
+    assertThat(new ClusterDirectory(folder).readConfig().nodes(Role.LEDGER)).hasSize(nodes);
+  }
 
   @ParameterizedTest
   @CsvSource(

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.cli.common.ShapeOptions;
@@ -61,7 +62,8 @@ public final class LayoutCommand extends HalvernCommand {
       names = "--ledger-hosts",
       split = ",",
       paramLabel = "HOST",
-      description = "The machines for the ledger (default: --hosts).")
+      description =
+          "The machines for the ledger (default: --hosts). Five or more make 5 the default of --ledgers.")
   private @Nullable List<String> ledgerHosts;
 
   @Option(
@@ -100,7 +102,7 @@ public final class LayoutCommand extends HalvernCommand {
     }
     Map<String, Integer> portsTaken = new HashMap<>();
     Layout.Ports ports = host -> firstPort + portsTaken.merge(host.address(), 1, Integer::sum) - 1;
-    Layout.Shape wanted = shape.shape();
+    Layout.Shape wanted = shape.shape(ledgerHosts == null ? 0 : Set.copyOf(ledgerHosts).size());
     ClusterConfig config;
     boolean shared;
     try {

@@ -37,13 +37,18 @@ public final class ShapeOptions {
   private @Nullable Integer gateways;
 
   public Layout.Shape shape() {
+    return shape(0);
+  }
+
+  /** With five ledger nodes, one can restart while another is down, and no site is waited for. */
+  public Layout.Shape shape(int ledgerHosts) {
     if (sites == null) {
       throw bad("a new cluster needs --sites, such as --sites a,b,c or --sites 60");
     }
     return new Layout.Shape(
         siteNames(sites),
         count("--replicas", replicas, 3, MOST_IN_GROUP),
-        count("--ledgers", ledgers, 3, MOST_IN_GROUP),
+        count("--ledgers", ledgers, ledgerHosts >= 5 ? 5 : 3, MOST_IN_GROUP),
         count("--gateways", gateways, 2, MOST_GATEWAYS));
   }
 

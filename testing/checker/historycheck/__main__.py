@@ -44,6 +44,7 @@ def _run(options: argparse.Namespace) -> bool:
         options.traps,
         options.lacks,
         options.withdrawals,
+        options.upgrade_to,
     )
     return _conclude(run(settings), options.out, options.keep_history)
 
@@ -135,7 +136,9 @@ def _parser() -> argparse.ArgumentParser:
     one = commands.add_parser("run", parents=[load], help="one seed, on a new cluster on this machine")
     one.add_argument("--faults", type=int, default=50)
     one.add_argument("--sites", type=int, default=3, choices=range(2, 10))
-    one.add_argument(
+    admin = one.add_mutually_exclusive_group()
+    admin.add_argument("--upgrade-to", type=_absolute, help="another release's command, to upgrade to node by node")
+    admin.add_argument(
         "--acts", action="store_true", help="also pin, expire, back up, restore, add and retire; needs 3 sites"
     )
     one.add_argument("--finales", type=int, default=0, help="rounds of live corruption and overload, after the faults")

@@ -13,6 +13,7 @@ from .ledger_losses import LEDGER_LOSSES
 from .scene import Kind, Scene
 from .slips import SLIPS
 from .traps import TRAPS
+from .upgrade import UPGRADE
 
 
 @contextmanager
@@ -186,6 +187,7 @@ KINDS = {
     # These are never drawn for a group. The schedule places them.
     "live-corruption": Kind(_live_corruption, "gray", 0, loses_data=True, needs_state=True),
     "overload": Kind(_overload, "gray", 0),
+    "upgrade": UPGRADE,
     **SLIPS,
     **LEDGER_LOSSES,
     **TRAPS,

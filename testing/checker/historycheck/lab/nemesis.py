@@ -13,6 +13,7 @@ from .nodes import Nodes
 from .operator import StuckError
 from .scene import Scene
 from .schedule import ACT, EVERYBODY, Planned
+from .upgrade import upgrade_stranded
 
 _REST_OF_THE_RUN_SECONDS = 3600
 _CALM_SECONDS = 2.5
@@ -45,7 +46,9 @@ class Nemesis:
 
     def run(self, episode: list[Planned]) -> bool:
         """Returns False if the cluster did not become whole again, after which no further fault would be fair."""
-        time.sleep(_CALM_SECONDS)
+        # `restart` does not pause between nodes either.
+        time.sleep(0 if all(each.kind == "upgrade" for each in episode) else _CALM_SECONDS)
+        began = self._history.now()
         faults: list[Fault] = []
         try:
             with ThreadPoolExecutor(len(episode)) as lanes:
@@ -58,7 +61,7 @@ class Nemesis:
                     self._note_recoveries()
                 for lane in running:
                     lane.result()
-            return self.await_whole()
+            return self.await_whole(began)
         except StuckError as stuck:
             self._history.add(Finding("recovers", self._history.now(), str(stuck)))
             # Its nodes keep their excuse, so that the one failure is not also reported as every late reply.
@@ -70,7 +73,7 @@ class Nemesis:
                 fault.recovered = fault.recovered or self._history.now()
                 self._history.add(fault)
 
-    def await_whole(self) -> bool:
+    def await_whole(self, episode_began: float) -> bool:
         until = self._history.now() + RECOVERY_SECONDS
         while True:
             for node in self._nodes.take_crashed():
@@ -81,6 +84,7 @@ class Nemesis:
             self._note_recoveries()
             if not late:
                 return True
+            upgrade_stranded(self._nodes, late, episode_began, self._history)
             if self._history.now() > until:
                 states = {node: self._cluster.status(node) for node in sorted(late)}
                 detail = f"{RECOVERY_SECONDS} s after the faults ended: {states}"
@@ -99,6 +103,8 @@ class Nemesis:
         name = planned.kind if self._available[KINDS[planned.kind].needs] else "pause"
         time.sleep(planned.delay_seconds)
         victims, leaders = self._aim(planned, random, catching_up or [])
+        if not victims:
+            return
         if name in ("old-files", "old-disk-image"):
             self._keep_copy(victims[0], name == "old-disk-image", random, faults)
         during = self._await_catch_up(catching_up[0]) if catching_up else self._await_compaction(victims[0], random)
@@ -125,6 +131,7 @@ class Nemesis:
             "leader": leader_first[:1],
             "follower": leader_first[-1:],
             "first": sorted(nodes)[:1],
+            "outdated": sorted(set(nodes).intersection(self._nodes.outdated()))[:1],
             "majority": leader_first[: len(nodes) // 2 + 1],
             "all": nodes,
             "half": self._side_without_ledger(nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]),

@@ -40,6 +40,9 @@ class Layout:
 class Nodes:
     def __init__(self, halvern: Path, folder: Path, layout: Layout, sandboxed: bool, clocks_jump: bool) -> None:
         self._halvern = halvern
+        self.next_release: Path | None = None
+        self.upgraded: set[str] = set()
+        """The nodes that start on the next release."""
         self._folder = folder
         self._pids: dict[str, int] = {}
         self._lock = threading.Lock()
@@ -151,6 +154,19 @@ class Nodes:
 
     def up(self, folder: Path, node: str, *options: str) -> CompletedProcess[str]:
         """Starts the node from any cluster folder, and leaves its process to the caller."""
+        return self._launch("up", folder, node, *options)
+
+    def outdated(self) -> list[str]:
+        return [node for node in self.names if self.next_release and node not in self.upgraded]
+
+    def upgrade(self, node: str) -> CompletedProcess[str]:
+        """Restarts the node with the next release's own command, which returns once its group serves."""
+        self.upgraded.add(node)
+        done = self._launch("restart", self._folder, node)
+        self.adopt(node)
+        return done
+
+    def _launch(self, verb: str, folder: Path, node: str, *options: str) -> CompletedProcess[str]:
         # On so little data the cheapest strategy ends in round 2, so one gateway's parts take any strategy.
         flags = [*_NODE_OPTIONS, *["-Dhalvern.gateway.anyStrategy=true"] * (node == "gateway-2")]
         environment = {"HALVERN_NODE_OPTS": " ".join([*flags, os.environ.get("HALVERN_NODE_OPTS", "")])}
@@ -164,8 +180,9 @@ class Nodes:
                 "NO_FAKE_STAT": "1",
             }
         group = self.network.group_id(node) if self.network.can_filter else None
-        words = ["up", "--dir", str(folder), "--node", node, *options]
-        return run_halvern(self._halvern, *words, environment=environment, group=group)
+        words = [verb, "--dir", str(folder), "--node", node, *options]
+        halvern = self.next_release if self.next_release and node in self.upgraded else self._halvern
+        return run_halvern(halvern, *words, environment=environment, group=group)
 
     def _start(self, node: str, bootstrap: bool) -> str:
         done = self.up(self._folder, node, *["--bootstrap"] * bootstrap)

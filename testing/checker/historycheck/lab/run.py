@@ -3,6 +3,7 @@
 import faulthandler
 import shutil
 import tempfile
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,9 +19,12 @@ from .ledger_losses import LEDGER_LOSSES
 from .nemesis import Nemesis
 from .nodes import Layout, Nodes
 from .runaway import abandon_heavy_queries
-from .schedule import Planned, disasters, draw, finale, scattered, traps, with_acts
+from .schedule import Planned, disasters, draw, finale, scattered, traps, with_acts, with_upgrade
 from .slips import SLIPS, fill_foreign
 from .traps import TRAPS
+
+_UPGRADED_SECONDS = 15
+"""How long the load goes on once every node runs the next release."""
 
 
 @dataclass
@@ -38,12 +42,14 @@ class Settings:
     traps: int
     lacks: list[str]
     withdrawals: bool
+    upgrade_to: Path | None
 
 
 def run(settings: Settings) -> History:
     # A checkout builds on first use, which may need the network that the sandbox lacks.
-    if (built := run_halvern(settings.halvern, "--version", timeout=1800)).returncode:
-        raise RuntimeError(f"halvern does not run: {built.stderr}")
+    for halvern in filter(None, [settings.halvern, settings.upgrade_to]):
+        if (built := run_halvern(halvern, "--version", timeout=1800)).returncode:
+            raise RuntimeError(f"halvern does not run: {built.stderr}")
     sandboxed = sandbox.enter()
     # A run that hangs ends with every thread's stack. Only the sandbox would end the nodes with it.
     long_episodes = settings.finales + settings.slips + settings.ledger_losses + settings.traps
@@ -102,8 +108,12 @@ def _exercise(
     )
     nemesis = Nemesis(nodes, history, recorder, foreign)
     recorder.start(one_vocabulary=settings.ledger_losses > 0, withdrawals=settings.withdrawals)
+    if settings.upgrade_to:
+        nodes.next_release = settings.upgrade_to
+        episodes = with_upgrade(episodes, settings.seed, cluster.groups)
     try:
         whole = all(map(nemesis.run, episodes))
+        time.sleep(_UPGRADED_SECONDS if settings.upgrade_to else 0)
     except BaseException:
         recorder.abort()
         raise

@@ -17,7 +17,7 @@ class Planned:
     kind: str
     group: str
     aim: str
-    """`leader`, `follower`, `first`, `majority` (with the leader), `all`, `half` or, in a sequel, `same`."""
+    """`leader`, `follower`, `first`, `majority` (with leader), `all`, `half`, `outdated` or, in a sequel, `same`."""
     delay_seconds: float
     hold_seconds: float
     seed: int
@@ -101,6 +101,24 @@ def scattered(episodes: list[list[Planned]], more: list[list[Planned]], seed: in
     first = max((place + 1 for place, episode in enumerate(episodes) if episode[0].aim == ACT), default=0)
     for episode in more:
         result.insert(random.randint(first, len(result)), episode)
+    return result
+
+
+def with_upgrade(episodes: list[list[Planned]], seed: int, groups: dict[str, list[str]]) -> list[list[Planned]]:
+    """Upgrades the sites, then the gateways, then the ledger, a node at a time, spread evenly among the episodes.
+
+    The faults that follow a node's upgrade also strike the other groups during it.
+    """
+    random = Random(f"upgrade {seed}")
+    steps = [group for group, nodes in groups.items() if group not in ("gateway", "ledger") for _ in nodes]
+    if episodes:
+        random.shuffle(steps)  # So that each site is mixed for longer.
+    steps += [group for group in ("gateway", "ledger") for _ in groups[group]]
+    result = []
+    for number, group in enumerate(steps):
+        following = episodes[number * len(episodes) // len(steps) : (number + 1) * len(episodes) // len(steps)]
+        beside = [each for episode in following[:1] for each in episode if each.group not in (group, EVERYBODY)]
+        result += [[Planned("upgrade", group, "outdated", 0, 0, random.getrandbits(30)), *beside], *following]
     return result
 
 

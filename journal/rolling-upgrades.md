@@ -41,6 +41,8 @@ Each run had 11 nodes on one shared machine, and upgraded them with the new rele
 | --- | --- | --- | --- | --- | --- |
 | 1 | 0 | 1,147 | 847 | 0 | 0 |
 | 1 | 41 | 4,091 | 2,213 | 253 | 0 |
+| 2 | 0 | 1,136 | 843 | 0 | 0 |
+| 2 | 38 | 5,932 | 4,195 | 50 | 0 |
 
 ## The price
 

@@ -179,6 +179,16 @@ def all_sites_are_missing_though_half_kept_running(story: Story, planted: bool) 
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
+def all_sites_are_missing_though_half_restarted_only_later(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1)
+    story.fault("down", GROUPS["b"], 60)
+    story.now += 15 if planted else 0
+    story.fault("down", GROUPS["a"], 1)
+    story.now += 15
+    _miss_all_sites(story)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
 def all_sites_are_missing_though_half_are_up(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)
     story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"]), 30)

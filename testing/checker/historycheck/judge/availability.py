@@ -203,6 +203,8 @@ class AvailabilityJudge:
 
     def _may_lack_witnesses(self, answer: Answer, unheard: set[str]) -> bool:
         """Half of the sites suffice if they have kept running. Otherwise it takes all."""
+        if self._outages.was_vouched_for(self._sites, answer.start, answer.end):
+            return False
         restarted = {site for site in self._sites if self._outages.may_have_restarted_in_doubt(site, answer.end)}
         return bool(unheard) and 2 * len(unheard | restarted) > len(self._sites)
 

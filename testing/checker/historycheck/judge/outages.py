@@ -65,13 +65,29 @@ class Outages:
             for fault in self.touching(self.groups["ledger"], -inf, end)
         )
 
-    def may_have_restarted_in_doubt(self, site: str, end: float) -> bool:
-        """True unless most of the site's replicas have run since a ledger that was sure, before its last restart."""
-        breaks = [
+    def _ledger_breaks(self, end: float) -> list[float]:
+        return [
             fault.start
             for fault in self.touching(self.groups["ledger"], -inf, end)
             if not self.has_majority("ledger", fault.start, min(end, excused_until(fault)))
         ]
+
+    def was_vouched_for(self, sites: list[str], start: float, end: float) -> bool:
+        """True if half of the sites ran soundly through the ledger's last restart. Later faults cannot undo that."""
+        breaks = self._ledger_breaks(end)
+        if not breaks:
+            return False
+        since = max(breaks)
+        met = max(map(excused_until, self.touching(self.groups["ledger"], since, since))) + PING_SECONDS
+        vouching = (
+            self.has_majority(site, since - PING_SECONDS, met) and not self.may_have_restarted_in_doubt(site, met)
+            for site in self.groups.keys() & sites
+        )
+        return met < start and 2 * sum(vouching) >= len(sites)
+
+    def may_have_restarted_in_doubt(self, site: str, end: float) -> bool:
+        """True unless most of the site's replicas have run since a ledger that was sure, before its last restart."""
+        breaks = self._ledger_breaks(end)
         if not breaks or site not in self.groups:
             return False
         nodes, before = self.groups[site], max(breaks) - PING_SECONDS

@@ -191,12 +191,29 @@ final class Flattener {
   private Selector packed(Selector set, List<String> qualifiers) {
     note(set, qualifiers);
     if (vocabulary == null && Selectors.has(set, Selector.Under.class::isInstance)) {
-      return set;
+      return ungrouped(set);
     }
     CodeSet texts = sets.codesOf(set);
     return texts.size() == 1 && qualifiers.size() == 1
         ? codes.computeIfAbsent(qualifiers.getFirst() + texts.iterator().next(), Selector.Code::new)
         : new Selector.Codes(texts, qualifiers);
+  }
+
+  /** The form without a vocabulary fixes a blurred count's noise, which parentheses must not. */
+  private static Selector ungrouped(Selector set) {
+    return switch (set) {
+      case Selector.AnyOf _ ->
+          new Selector.AnyOf(alternatives(set).map(Flattener::ungrouped).toList());
+      case Selector.Except(Selector accepted, Selector rejected) ->
+          new Selector.Except(ungrouped(accepted), ungrouped(rejected));
+      default -> set;
+    };
+  }
+
+  private static Stream<Selector> alternatives(Selector selector) {
+    return selector instanceof Selector.AnyOf any
+        ? any.branches().stream().flatMap(Flattener::alternatives)
+        : Stream.of(selector);
   }
 
   /** Codes are remembered as text: unlike records, strings stay fast when their hashes collide. */
@@ -206,7 +223,7 @@ final class Flattener {
       case Selector.AnyOf any when isSetOfCodes(any) -> branches.add(flatten(any, qualifiers));
       case Selector.AnyOf any -> {
         List<Selector> items = new ArrayList<>();
-        for (Selector each : any.branches()) {
+        for (Selector each : vocabulary == null ? alternatives(any).toList() : any.branches()) {
           if (asWritten && WrittenSets.isItem(each)) {
             items.add(each);
           } else {

@@ -62,6 +62,10 @@ public final class QueryHash {
           when where == Guard.Where.ANYWHERE || where == Guard.Where.SAME_VISIT -> {
         return hash(where == Guard.Where.SAME_VISIT, kept);
       }
+      case Selector.AnyOf(List<Selector> branches)
+          when branches.stream().map(this::of).distinct().limit(2).count() == 1 -> {
+        return of(branches.getFirst());
+      }
       case CodeSet codes -> {
         Long hash = known.get(codes);
         if (hash == null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,15 @@ class AtlasReadingTest {
             Each entry begins a period:
             """)
         .contains("- celecoxib: \"OMOP:1118084\" with its descendants");
+  }
+
+  @Test
+  void aSetKeepsEveryWordOfItsName() throws IOException {
+    var definition = new ObjectMapper().readTree(EXAMPLE.toFile());
+    ((ObjectNode) definition.at("/ConceptSets/0"))
+        .put("name", "[Study] Drugs to treat Sjögren's syndrome, excluding steroids");
+    assertThat(ParsedQuery.parse(translated(definition.toString())).reading())
+        .contains("exposure to ‘study drugs to treat sjögren s syndrome excluding steroids’");
   }
 
   @Test

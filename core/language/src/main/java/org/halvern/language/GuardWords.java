@@ -184,13 +184,19 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
           members.forEach(each -> each.sentence.addTo(reading, depth + 1, "- "));
         },
         outliner -> {
-          String labels =
-              members.stream()
-                  .map(each -> each.band.apply(outliner).label())
-                  .collect(joining(", "));
+          List<Condition> bands = members.stream().map(each -> each.band.apply(outliner)).toList();
+          String labels = bands.stream().map(Condition::label).collect(joining(", "));
           return new Condition(
-              Side.AT, forbids, QueryTokens.shorten(howMany + " of: " + labels), "");
+              sideOfAll(bands), forbids, QueryTokens.shorten(howMany + " of: " + labels), "");
         });
+  }
+
+  private static Side sideOfAll(List<Condition> bands) {
+    return bands.stream()
+        .map(Condition::side)
+        .filter(side -> side != Side.AT)
+        .reduce((one, other) -> one == other ? one : Side.AROUND)
+        .orElse(Side.AT);
   }
 
   private static GuardWords between(Pattern term, Count count, Tally tally, TimeWords times) {

@@ -30,6 +30,18 @@ class OutlineTest {
         .containsExactly(new Outline.Condition(side, true, "no c", label));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "\"c\" WITHIN 2 WEEKS BEFORE IT, BEFORE",
+    "AGE > 1, BEFORE",
+    "\"c\" EVER AFTER IT, AROUND"
+  })
+  void aGroupOfGuardsLiesWhereItsWindowsDo(String other, Side side) {
+    var step =
+        (Outline.Guarded) outline("\"a\" AND AT LEAST 1 OF (\"b\" EVER BEFORE IT, " + other + ")");
+    assertThat(step.conditions()).extracting(Outline.Condition::side).containsExactly(side);
+  }
+
   @Test
   void theLastHighResultDiffersFromTheLastResultIfHigh() {
     assertThat(outline("LAST (\"a\" > 9)")).isEqualTo(new Outline.Step(Outline.Pick.LAST, "a > 9"));

@@ -13,7 +13,11 @@ import org.halvern.model.query.Selectors;
 
 /** A definition's concept sets. Each that is used becomes a DEFINE. */
 final class ConceptSets {
-  private static final int MOST_NAME_CHARACTERS = 40;
+  /** The reading calls a set by its name, whose last words may be "excluding insulin". */
+  private static final int MOST_NAME_CHARACTERS = 255;
+
+  /** What a DEFINE's name cannot hold, and letters that a cut could halve. */
+  private static final String BETWEEN_WORDS = "[^\\p{L}\\p{M}\\p{Nd}&&[\\x00-\\x{FFFF}]]+";
 
   /** A longer set is printed without its concepts' names, which would be most of the text. */
   private static final int MOST_ITEMS_NAMED = 1000;
@@ -72,7 +76,7 @@ final class ConceptSets {
           String words =
               ("set" + id + " " + set.text("name", ""))
                   .toLowerCase(Locale.ROOT)
-                  .replaceAll("\\W+", "_");
+                  .replaceAll(BETWEEN_WORDS, "_");
           String name =
               words
                   .substring(0, Math.min(words.length(), MOST_NAME_CHARACTERS))

@@ -34,7 +34,13 @@ class CodeSpellingTest {
             4,Fractures that nobody has,SNOMED,4
             5,Celecoxib 200 MG,RxNorm,5
             6,Type 2 diabetes mellitus,ICD10CM,E11.9
+            70,Neurofibromatosis type 1,SNOMED,9282
+            80,Neurofibromatosis type 2,SNOMED,9350
+            90,Ischemic necrosis of the heart,SNOMED,7777
+            91,Anemia,SNOMED,8888
             """);
+    CLUSTER.file(
+        "concept_synonym.csv", "concept_id,concept_synonym_name\n90,MI - Myocardial infarction\n");
     CLUSTER.run("vocabulary", concepts.getParent()).succeeded();
     StringBuilder rows = new StringBuilder("patient,code,time\n2,SNOMED:2,2024-01-01\n");
     for (String code :
@@ -43,10 +49,15 @@ class CodeSpellingTest {
             "SNOMED:2",
             "SNOMED:3",
             "RXNORM:5",
+            "SNOMED:9350",
+            "SNOMED:7777",
             "ICD10CM:E11.9",
             "LOINC:1742-6",
             "ADT:discharge")) {
       rows.append("1,").append(code).append(",2024-01-01\n");
+    }
+    for (String commoner : List.of("SNOMED:9282", "SNOMED:8888", "ERA:SNOMED:7777")) {
+      rows.append("1,%1$s,2024-01-01\n2,%1$s,2024-01-01\n".formatted(commoner));
     }
     CLUSTER.run("load", "--site=a", CLUSTER.file("a.csv", rows.toString())).succeeded();
   }
@@ -61,6 +72,10 @@ class CodeSpellingTest {
     "LOINC:1742–6, LOINC:1742-6, LOINC:1742-6",
     "LOINC:1742-7, LOINC:1742-6, LOINC:1742-6",
     "LOINC:9853-7, '', ''",
+    "neurofibromatosis type 2, SNOMED:9350 SNOMED:9282, ''",
+    "MI, SNOMED:7777 SNOMED:8888, ''",
+    "7777, SNOMED:7777 ERA:SNOMED:7777, ''",
+    "omop:80, SNOMED:9350, ''",
     "pain of zebra, '', ''",
   })
   void aSearchMatchesStemsAndThenNearMisses(String words, String codes, String respelt)

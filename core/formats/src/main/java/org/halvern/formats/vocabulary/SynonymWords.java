@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.Locale;
+import java.util.Set;
 
 /** Synonyms in a temporary file, since a whole vocabulary's links already fill the heap. */
 final class SynonymWords {
@@ -49,7 +51,7 @@ final class SynonymWords {
     out.write(text);
   }
 
-  /** The words by which a search would not find the name. Nothing can be added afterwards. */
+  /** The words that the name lacks. Nothing can be added afterwards. */
   String beyond(String name, int number) throws IOException {
     if (file.isOpen()) {
       try (file) {
@@ -57,12 +59,16 @@ final class SynonymWords {
         written = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
       }
     }
-    String known = name.toLowerCase(Locale.ROOT);
+    int first = number < last.size() ? last.get(number) : 0;
+    if (first == 0) {
+      return "";
+    }
+    Set<String> known = Sets.newHashSet(INTO_WORDS.split(name.toLowerCase(Locale.ROOT)));
     var words = new StringBuilder();
-    for (int at = number < last.size() ? last.get(number) : 0; at > 0; at = written.getInt(at)) {
+    for (int at = first; at > 0; at = written.getInt(at)) {
       ByteBuffer text = written.slice(at + 2 * Integer.BYTES, written.getInt(at + Integer.BYTES));
       for (String word : INTO_WORDS.split(UTF_8.decode(text))) {
-        if (!known.contains(word) && words.indexOf(word) < 0) {
+        if (known.add(word)) {
           words.append(words.isEmpty() ? "" : " ").append(word);
         }
       }

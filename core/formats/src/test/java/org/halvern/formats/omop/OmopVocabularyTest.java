@@ -141,7 +141,7 @@ class OmopVocabularyTest {
         """);
     VocabularyFile vocabulary = open(build(CONCEPTS, ANCESTORS));
     assertThat(vocabulary.concepts(0, vocabulary.size(), List.of("gi")))
-        .containsExactly(new Concept("SNOMED:10", "Bleed", 2, "\"gi hémorragie upper"));
+        .containsExactly(new Concept("SNOMED:10", "Bleed", 2, "\"gi hémorragie upper gi"));
     assertThat(vocabulary.descendants("SNOMED:10")).containsExactly("OMOP:99", "SNOMED:30");
   }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.Strings;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 import org.halvern.gateway.codes.Catalogue.Hit;
@@ -19,14 +20,15 @@ import org.halvern.node.work.Scheduler;
  * One search. A code matches if the stem of each word is somewhere in the code, its name or its
  * synonyms, in any case. Codes that patients have come first, the commonest at the top. Codes that
  * only the vocabulary has follow, the broadest at the top, since those are the ones to put after
- * UNDER. Within each of the two, those that have the whole words come before those that have only
+ * UNDER. Within each of the two, those with more of the words standing alone come first, so that
+ * "MI" is not "anemia". Then those that have the words as typed come before those that have only
  * stems or synonyms.
  */
 final class CodeSearch {
-  private record Match(String code, long rank, int descendants, boolean hasWholeWords) {}
+  private record Match(
+      String code, long rank, int descendants, int wordsAlone, boolean hasWholeWords) {}
 
   private final String text;
-  private final String afterSystem;
 
   /** The text, and its other spellings in a query: a concept's code and its {@code OMOP:id}. */
   private final Set<String> exact = new HashSet<>();
@@ -42,22 +44,23 @@ final class CodeSearch {
 
   CodeSearch(String text, int limit, Catalogue catalogue) {
     this.text = CharMatcher.is('*').trimTrailingFrom(text.strip());
-    afterSystem = ":" + this.text;
     this.words = Words.of(this.text);
     this.stems = words.stream().map(Words::stem).toList();
     this.limit = limit;
     this.catalogue = catalogue;
     exact.add(this.text);
     VocabularyFile all = catalogue.vocabulary;
-    byId.add(CodeSet.ID_STEM + this.text);
+    String id = CodeSet.ID_STEM + Strings.CI.removeStart(this.text, CodeSet.ID_STEM);
+    byId.add(id);
     if (all != null) {
       exact.addAll(all.synonyms(this.text));
-      byId.addAll(all.synonyms(CodeSet.ID_STEM + this.text));
+      byId.addAll(all.synonyms(id));
     }
     this.bestFirst =
         Comparator.comparing((Match match) -> !exact.contains(match.code()))
             .thenComparing(match -> !isNumbered(match))
             .thenComparing(match -> match.rank() == 0)
+            .thenComparingInt(match -> -match.wordsAlone)
             .thenComparing(match -> !match.hasWholeWords)
             .thenComparingLong(match -> -match.rank())
             .thenComparingInt(match -> -match.descendants())
@@ -90,7 +93,10 @@ final class CodeSearch {
 
   /** A bare number may be a concept's id, or a stored code without its system. */
   private boolean isNumbered(Match match) {
-    return byId.contains(match.code) || (match.rank > 0 && match.code.endsWith(afterSystem));
+    return byId.contains(match.code)
+        || (match.rank > 0
+            && match.code.endsWith(text)
+            && match.code.indexOf(':') == match.code.length() - text.length() - 1);
   }
 
   private Match match(SearchTexts.Entry stored) {
@@ -108,6 +114,7 @@ final class CodeSearch {
         code,
         catalogue.rank(code, entry.place()),
         entry.descendants(),
+        (int) words.stream().filter(word -> Words.standsAlone(word, entry.text())).count(),
         has(Words.withoutSynonyms(entry.text()), words));
   }
 

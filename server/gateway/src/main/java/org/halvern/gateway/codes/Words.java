@@ -34,6 +34,18 @@ final class Words {
     return text.substring(0, text.lastIndexOf('\n'));
   }
 
+  /** Whether a text of {@link #textOf} has the word after its code, and not inside a longer one. */
+  static boolean standsAlone(String word, String text) {
+    for (int at = text.indexOf(word, text.indexOf(' ')); at > 0; at = text.indexOf(word, at + 1)) {
+      int end = at + word.length();
+      if (!Character.isLetterOrDigit(text.codePointBefore(at))
+          && (end == text.length() || !Character.isLetterOrDigit(text.codePointAt(end)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static List<String> of(String text) {
     return Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(lower(text));
   }

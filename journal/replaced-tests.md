@@ -142,6 +142,33 @@ A model that wrote none of them judged these. After most ledger nodes restart, o
 | The checker's rule that the same members get the same noise | As strict without `--withdrawals`. With it, the rule compared none of seed 7101's 185 blurred answers, and `check long` had turned it on for every seed. That was **weaker**, and changed those seeds' workload. Mended: `long` takes `--withdrawals` as an option. |
 | The checker's `export-exact` | It passes over only the volunteers, whom no earlier run had. It does not demand that an erased one is gone; `WithdrawTest` does. |
 
+### Who vouches for a restarted ledger
+
+A model that wrote none of the product reviewed [the rule](who-vouches-for-the-ledger.md), which replaces the half above.
+
+**Safety.** On paper it found no way back for a withdrawn patient while a quorum of some site knows. Two limits are wider than that entry suggests. A site's quorum can forget through one rolled-back disk, if a second replica lagged and the third is silent.
+And two more steps can give up the last copy while the ledger is in doubt, without asking for the operator's list: `accept-loss`, and taking a site that the ledger has forgotten out of `cluster.yaml`.
+
+**Every doubt that it found has a way out.**
+
+| Case | The doubt ends | Shown by |
+| --- | --- | --- |
+| A new network | As its sites start | A run |
+| An upgrade from 0.3.0 | Only once every site has started | Reading |
+| Restarts one by one | None begins, since most ledger nodes run on. | Reading |
+| A site that is only laid out, and then all restart | Once it leaves `cluster.yaml`. Until then all sites are missing. `retire-site`, which `status` advises, knows no such site. | A run |
+| A site is restored from an older backup, and all restart | With `accept-loss` | A run |
+
+| Test | Verdict |
+| --- | --- |
+| `RebuildLedgerTest.aLedgerFromLastNightsCopy…` | Needed. Site a has restarted, so the ledger cannot tell it from one that went back. The complete answer, the old snapshot and the revoked token are demanded as before. |
+| `RollbackTest`, `RestartedLedgerTest`, `ForgetfulSitesTest`, `OpenApiTest` | As strict: only their set-up changed. One marked test now passes, and demands more. |
+| The checker's excuse for missing every site, or refusing tokens | **Weaker** than need be. It counted a site's restarts long after the ledger was sure again, even one replica at a time. The reviewer mended that and planted a violation. |
+| The checker's `--upgrade-to` | No seed's draws or rules change without it. With it, a replica that is upgraded out of turn is excused from the start of its episode. |
+| `KeptFolderTest` | Unchanged for 0.3.0's folder, and stricter for later ones. |
+
+A later change has a new leader's review skip the wait for a silent ledger node. Only sites vouch, and they are waited for as before.
+
 ## A site that had no leader just after a write
 
 `theLeadersOfASiteAndOfTheLedgerHandOverTogetherWhenTheirDisksFill` once found no leader of the site. We suspected a second hand-over. The log shows none: both groups had their new leaders, and then the test's JVM, which holds all nodes of three tests, collected garbage for 1.2 s. That is an election timeout, so both leaders stepped down, between the look at the ledger and that at the site. It is no fault of the product. The test is unchanged, and runs alone as `FullLeadersTest`.

@@ -417,6 +417,29 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void aRefreshKeepsAVisitWithItsEventWhoseDateWasCorrected() throws IOException {
+    Path extract =
+        table(
+            "measurement",
+            """
+            person_id,visit_occurrence_id,measurement_concept_id,measurement_date
+            p1,7,5,2024-01-01
+            p1,7,6,2024-01-02
+            """);
+    sites.load(extract).succeeded();
+    List<String> export = sites.run("export", "--site", "a").succeeded().out().lines().toList();
+    String row =
+        export.stream().filter(line -> line.contains(",2024-01-02")).findAny().orElseThrow();
+    String later = row.replaceFirst(",1,", ",2,").replace(",2024-01-02", ",2024-01-20");
+    sites.load(sites.file(export.getFirst(), later)).succeeded();
+
+    sites.load(extract, "--replace").succeeded();
+    assertThat(sites.events())
+        .extracting(event -> event.revision() + " in " + event.details().visit())
+        .containsExactlyInAnyOrder("1 in 7", "2 in 7");
+  }
+
+  @Test
   void aDeltaStopsAtARedatedRowAmongMany() throws IOException {
     sites.load(sites.omop("0,p1,7")).succeeded();
     Path many =

@@ -183,6 +183,9 @@ final class VisitNumbers implements Closeable {
   }
 
   private static void noteOther(Visit visit, Event row) {
+    if (row.revision() > 1) {
+      return; // A correction has the visit of the row that it corrects, whatever its new date.
+    }
     visit.others.note(row);
     String id = row.details().visit();
     if (id.equals(asWritten(id))) {

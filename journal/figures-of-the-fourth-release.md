@@ -1,0 +1,57 @@
+# The figures of release 0.4.0
+
+[Benchmarks](../docs/benchmarks.md) has the tables. Its longer form, with every figure of the commits between 0.3.0 and this release, is `git show 9b94e471:docs/benchmarks.md`.
+
+## A check that did not end
+
+Turns on the kept-back shapes ran out of time after their queries, and lost their figures. On 9,000 patients the check was still at one chronic patient after 130 s. Two thread dumps both showed `Steps.count` in the reference: a count of events, codes or dates scanned the whole term for each step, and such a patient has 200,000 events.
+
+Leaving the chronic patients out would have checked less, and where the engine is most likely to be wrong. Instead the count skips, by binary search, the rows that start outside its window, and stops one past the guard's limit. Every row that is left still passes the old tests. A patient's checks also run in parallel.
+A run of 200 queries with the same 44 checks on 5,000 patients then took 45 s in all, on a busy machine. The three changes were not timed apart. A count of distinct codes over all time that never reaches its limit is still quadratic.
+
+A turn that fails now prints the figures that it has.
+
+## Cold nodes cost more than they did
+
+The first comparison asked its queries of a new cluster: ordinary shapes, 12 sites, 30,000 patients, 150 queries after a warm-up of 5 s, on 32 idle cores.
+
+| ms | 0.3.0 | Shortly before `633ca0b1` |
+| --- | --- | --- |
+| CPU of a count | 269, 268, 250 | 431, 421, 416 |
+| CPU of the page's request | 745, 737, 677 | 1,102, 1,084, 1,006 |
+| Everyday p50 | 58, 52, 48 | 59, 60, 59 |
+| The mix's p99 | 380, 348, 341 | 262, 235, 265 |
+| `up` of a new cluster | 10,170, 9,983, 9,801 | 4,591, 4,939, 4,865 |
+
+A new cluster's nodes now skip their own warm-up, which halves `up`. We guessed that this was the whole loss, and moved the turn's restart before its queries, so that both builds warm up.
+**The guess was at most half right.** In the final comparison, on kept-back shapes and twice the patients, a count still took 1.33 times the CPU, where it had taken 1.57.
+
+The rest was not profiled. [An earlier profile](a-wide-querys-floor.md) of such a cluster found mostly compilers, and with a warm-up of 15 s, 250 queries and 100,000 patients, `91b97b2c` took 249, 314 and 334 ms against 258, 299 and 264. So more code to compile is the likely cause. These short turns show a cluster's first minute, and not its steady state.
+
+What the final comparison's table leaves out:
+
+| | 0.3.0 | `633ca0b1` |
+| --- | --- | --- |
+| A wide query's summaries, kB | 2,377 | 1,176 |
+| A count's p50, ms | 50, 50, 49 | 51, 53, 52 |
+| The page's p50, ms | 75, 76, 76 | 70, 80, 71 |
+| Members' p50, ms | 47, 46, 44 | 62, 50, 43 |
+| An export's p50, ms | 43, 48, 39 | 54, 59, 63 |
+| The slowest export, ms | 174, 185, 175 | 101, 140, 133 |
+| The slowest query in 5 s under writes, ms | 245, 273, 234 | 224, 230, 220 |
+| Cores meanwhile | 7.9, 8.8, 8.6 | 9.8, 9.7, 9.1 |
+| Writes alone: p99, ms | 119, 118, 118 | 99, 98, 99 |
+| Cores meanwhile | 3.5, 3.5, 3.2 | 4.1, 3.6, 3.8 |
+
+Each form of list has only about 8 of the 150 queries, and a form's p99 is its slowest query. Every turn asked the same queries. None was refused, and each turn checked 39 answers on 500 patients and a chronic one.
+Other tenants of the host took some CPU in the first and third turns of 0.3.0 and the second of `633ca0b1`.
+
+## Every command at two sizes
+
+`sizes.py` gained saved definitions, reports, coverage, counts by site, new members, near misses and withdrawals. An ATLAS definition with 2,000 concepts, which [once got no answer](timing-everything.md), took 0.45 s.
+
+It found that `withdraw --erase` did not return in 45 minutes on `9b94e471`, nor in 24 or more at the larger size. That came after a restore, a retired site, a rebuilt ledger, and a withdrawal and undo of the same patients. All five sites stayed listed as erasing. At the usual size the count was right, and the one site's export that we read had none of the patients.
+
+## Not measured
+
+Flat events and ATLAS definitions were not timed beside DuckDB on this release, for lack of time.

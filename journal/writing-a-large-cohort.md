@@ -22,4 +22,4 @@ We did not let each part render its own rows, on all gateways. Parts would then 
 | Index dates under the mix, to the Java client | 0.75 | 0.3 to 0.5 |
 | 18 million rows to `curl` on an idle network: export; index dates | | 2.6 s; 2.9 s |
 
-Idle, that is 0.15 µs a row, and index dates fill 232 MB/s of the link. **Under the mix it is three to four times slower, and we have not shown why.** Our guesses are the quarter of the cores that background work gets while queries wait, and for index dates the client's one parsing thread. On one machine, [in turn with 0.3.0](../docs/benchmarks.md#on-one-machine), the export over HTTP is 4.3 times faster, index dates 3.1 and members 2.2. The command gains less, since it unpacks on one thread.
+Idle, that is 0.15 µs a row, and index dates fill 232 MB/s of the link. **Under the mix it is three to four times slower.** [The causes](lists-under-load.md) are the quarter of the cores that background work gets, and for index dates the Java client. On one machine, [in turn with 0.3.0](../docs/benchmarks.md#on-one-machine), the export over HTTP is 4.3 times faster, index dates 3.1 and members 2.2. The command gains less, since it unpacks on one thread.

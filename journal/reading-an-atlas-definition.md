@@ -34,4 +34,4 @@ It also makes single edits of twenty kinds to the translated texts, such as anot
 
 ## What is left
 
-A set's name is in lower case and cut at 40 characters, as in the text. A listed unit or sex appears twice, by code and by id. The timeline shows a rule of several criteria only by its name.
+A set's name is in lower case, as in the text. A listed unit or sex appears twice, by code and by id. The timeline shows a rule of several criteria only by its name.

@@ -46,11 +46,27 @@ What the final comparison's table leaves out:
 Each form of list has only about 8 of the 150 queries, and a form's p99 is its slowest query. Every turn asked the same queries. None was refused, and each turn checked 39 answers on 500 patients and a chronic one.
 Other tenants of the host took some CPU in the first and third turns of 0.3.0 and the second of `633ca0b1`.
 
+## Against the first whole version
+
+Today's `bench` drives `102c307` unchanged, and that answers all 44 kept-back shapes as counts. It has no page's request. Each turn checked 37 answers, and none was wrong or refused.
+**At this small size, just after a restart, the first version is ahead on most figures.** Its nodes restart in under a third of the time, and a count takes 0.6 of the CPU. Neither gap was profiled, and no larger or warmer cluster was compared.
+
+| Beside the table in the benchmarks | `102c307` | `633ca0b1` |
+| --- | --- | --- |
+| A wide count's summaries, kB | 3,903 | 864 |
+| The slowest count in 5 s under writes, ms | 637, 498, 424 | 358, 337, 258 |
+| Cores meanwhile | 18.0, 16.8, 15.3 | 12.3, 11.8, 10.5 |
+| A write's p50, ms | 42, 41, 39 | 45, 44, 42 |
+| `up` of a new cluster, s | 4.1, 4.0, 3.8 | 6.5, 6.7, 5.4 |
+
+This was a slower machine than the one that ran 0.3.0: the same load on the same commit took 8.9 to 11.6 s, against 6.4 to 7.1. Do not compare across the two tables.
+
 ## Every command at two sizes
 
 `sizes.py` gained saved definitions, reports, coverage, counts by site, new members, near misses and withdrawals. An ATLAS definition with 2,000 concepts, which [once got no answer](timing-everything.md), took 0.45 s.
 
 It found that `withdraw --erase` did not return in 45 minutes on `9b94e471`, nor in 24 or more at the larger size. That came after a restore, a retired site, a rebuilt ledger, and a withdrawal and undo of the same patients. All five sites stayed listed as erasing. At the usual size the count was right, and the one site's export that we read had none of the patients.
+On `633ca0b1` the usual size stopped at the same command, until we ended it. The larger size ran out of time at the command `export`. On `9b94e471` that took 51 s, `verify` 36, `backup` 7.8, `up` 35, `rebuild-ledger` 14 and `withdraw` 2.1.
 
 ## Not measured
 

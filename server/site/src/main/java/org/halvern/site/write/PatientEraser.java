@@ -1,9 +1,12 @@
 package org.halvern.site.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.halvern.model.Ranges;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.site.proto.Command;
@@ -59,7 +62,7 @@ public final class PatientEraser {
     PatientTable table = contents.store().patients();
     List<Integer> patients =
         IntStream.range(0, table.nextNumber())
-            .filter(number -> list.erases(table.nameOf(number)))
+            .filter(number -> isToErase(table.utf8Of(number), list))
             .boxed()
             .toList();
     if (contents.isReplaced()) {
@@ -77,10 +80,15 @@ public final class PatientEraser {
       eraser.logErasure(patients, through, 0);
       // A name stays if it has got new events, or its position has expired.
       if (contents.withdrawals().progress().getMentionedAt() > through
-          || !Iterables.any(patients, number -> list.erases(table.nameOf(number)))) {
+          || !Iterables.any(patients, number -> isToErase(table.utf8Of(number), list))) {
         log.apply(Command.newBuilder().setScrubbedThrough(through));
       }
     }
+  }
+
+  /** The list trims what it is asked, and would take a blanked name for a pseudonym like "10". */
+  private static boolean isToErase(byte[] name, Withdrawals list) {
+    return !Ranges.isErased(name) && list.erases(new String(name, UTF_8));
   }
 
   /**

@@ -61,7 +61,7 @@ class BackupTest {
         .isEqualTo("[\"a\"]");
 
     assertThat(CLUSTER.run("accept-loss", "--site", "a").succeeded().err())
-        .contains("erased after the backup");
+        .contains("unloaded after the backup");
     CLUSTER.run("up").succeeded();
 
     assertThat(members("OLDER")).containsExactlyInAnyOrder("kept", "other");

@@ -12,12 +12,14 @@ import picocli.CommandLine.Option;
       "Gives up the writes that a site restored from an older backup has lost.",
       "The site gets a new version and serves again. Every replica must be running, and it is refused"
           + " if one of them still has those writes.",
-      AcceptLossCommand.ERASED_RETURN
+      AcceptLossCommand.WHAT_RETURNS
     })
 public final class AcceptLossCommand extends LedgerCommand {
-  static final String ERASED_RETURN =
-      "Patients who were erased after the backup was made come back with it, as do events that were"
-          + " retracted since. Unload those sources, and send those retractions, again.";
+  static final String WHAT_RETURNS =
+      "Sources that were unloaded after the backup was made come back with it, as do events that were"
+          + " retracted since. Unload those sources, and send those retractions, again. Withdrawn and"
+          + " erased patients stay out, unless the ledger has lost data too. If it may have, repeat"
+          + " every 'halvern withdraw'.";
 
   @Option(names = "--site", required = true, paramLabel = "S", description = "The restored site.")
   private String site = "";
@@ -32,7 +34,7 @@ public final class AcceptLossCommand extends LedgerCommand {
               site, now.path("version").asLong());
       return ExitCode.DONE;
     }
-    err().println("Warning: " + ERASED_RETURN);
+    err().println("Warning: " + WHAT_RETURNS);
     if (!now.path("reported").asBoolean()) {
       out()
           .printf("The loss is accepted. Site %s gets a new version once it has a leader.%n", site);

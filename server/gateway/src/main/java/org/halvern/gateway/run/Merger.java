@@ -59,7 +59,10 @@ public final class Merger {
    */
   private static final Executor THREADS = NodeThreads.pool("merge-");
 
-  /** On a test's small data, the cheapest strategy never reaches the later rounds. */
+  /**
+   * On a test's small data, the cheapest strategy never reaches the later rounds. A random one does
+   * but is slower, so only fault tests turn it on (journal/checking-the-new-engine.md).
+   */
   private static final Strategy.Chooser CHOOSER =
       Boolean.getBoolean("halvern.gateway.anyStrategy")
           ? (plan, unit, sizes) -> Strategy.any(plan, unit, sizes, ThreadLocalRandom.current())

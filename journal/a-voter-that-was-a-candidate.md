@@ -20,3 +20,5 @@ The machine's other load differed between the rows. Neither change touches who m
 **What failed.** We first ended the calls after Ratis had granted the vote, before our own wait for the thread. The vote took as long as before, so the wait begins inside Ratis.
 
 **What is left.** A round that starts just between the interrupt and the vote still costs that one round. Up to 2.1 s pass before anyone stands, since a follower looks at its timer only once in each timeout.
+
+**Tests.** `FollowerTest.itsVoteDoesNotWaitForItsOwnRoundOfPreVotes` and `TestimoniesTest` each fail without their half. The first passed without it until the voter had heard a leader, since a member's first rounds are shorter.

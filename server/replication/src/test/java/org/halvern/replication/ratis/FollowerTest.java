@@ -11,9 +11,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -26,9 +28,11 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.TestGroup;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.peers.MemberIds;
+import org.halvern.replication.peers.Timing;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.state.Tuning;
 import org.halvern.replication.wire.Append;
@@ -166,6 +170,34 @@ class FollowerTest {
     }
 
     assertThatThrownBy(vote::get).hasMessageContaining("its vote is not on disk");
+  }
+
+  /** No round that waits for silent peers ends sooner. A busy disk may slow one vote, not five. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void itsVoteDoesNotWaitForItsOwnRoundOfPreVotes() throws Exception {
+    Duration withinARound = Timing.SHORTEST_ELECTION_TIMEOUT.multipliedBy(3).dividedBy(4);
+    var rounds = new LinkedBlockingQueue<Deadline>();
+    group.network.lost =
+        packet -> {
+          boolean isVote = packet.request().hasRaftVote();
+          if (isVote && packet.from().equals("c") && packet.to().equals("a")) {
+            rounds.add(Deadline.after(withinARound));
+          }
+          return isVote;
+        };
+    group.start("a", "b");
+    var _ = append(term, last); // Until it has had a leader, its rounds are shorter.
+
+    boolean hasWaited = true;
+    for (int votes = 0; hasWaited && votes < 5; votes++) {
+      rounds.clear();
+      Deadline round = rounds.take();
+      assertThat(votesFor("b#0", follower.term() + 1, last)).isTrue();
+      hasWaited = round.passed();
+    }
+
+    assertThat(hasWaited).as("every vote waited for its own round").isFalse();
   }
 
   /** Returns the pipe that the candidate's thread waits to open. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -155,6 +156,41 @@ class LargeFileTest {
       group.write(1);
       group.awaitAgreement();
       assertThat(group.notebook(without).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+    }
+  }
+
+  @Test
+  void aProposalKeepsItsFileWhileItsReplicaRejoins() throws Exception {
+    try (TestGroup group = new TestGroup(root, 3, Tuning.DEFAULT)) {
+      for (String node : group.nodes) {
+        Replicas.bootstrap(group.dataDir(node));
+      }
+      group.start("b", "c");
+      group.write(1);
+      // Having missed the founding, "a" discards its folder once it hears of the others.
+      AtomicBoolean isOffered = new AtomicBoolean();
+      group.network.lost =
+          packet -> {
+            isOffered.compareAndSet(false, packet.request().hasHold());
+            return packet.from().equals("a");
+          };
+      group.start("a");
+      Path file = Mishaps.randomFile(root.resolve("bulk"), FILE_BYTES);
+      var proposal =
+          new FutureTask<>(
+              () -> group.propose(group.replica("a"), "bulk", List.of(file), PATIENCE));
+      Thread.ofPlatform().start(proposal);
+      await("it offers the file", isOffered::get);
+      group.network.lost = packet -> packet.request().hasHold();
+      await("it has rejoined", group.replica("a")::isServing);
+
+      group.network.heal();
+
+      proposal.get();
+      group.awaitAgreement();
+      for (String node : group.nodes) {
+        assertThat(group.notebook(node).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+      }
     }
   }
 

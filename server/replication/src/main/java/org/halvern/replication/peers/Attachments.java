@@ -1,5 +1,6 @@
 package org.halvern.replication.peers;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -16,6 +18,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.halvern.model.Fsync;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -190,23 +194,31 @@ public final class Attachments implements AutoCloseable {
 
   /** At start, after {@link #adopt}: deletes what an earlier process left behind. */
   public void deleteStrays() throws IOException {
-    deleteUnheld(() -> {});
+    deleteUnheld(_ -> {});
   }
 
+  /** For a replica that gives up its log. A proposal outlives that, and keeps its files. */
   public void deleteAll() throws IOException {
-    deleteUnheld(held::clear);
+    deleteUnheld(
+        present -> {
+          held.keySet().retainAll(present); // The folder may have been set aside.
+          held.values().removeIf(file -> file.pins <= 0);
+          held.values().forEach(file -> file.lastIndex = EntryId.NO_INDEX);
+        });
   }
 
   /** It waits for {@link #add}, whose file is not held yet: a proposal may come during a start. */
-  private void deleteUnheld(Runnable first) throws IOException {
+  private void deleteUnheld(Consumer<Set<String>> first) throws IOException {
     open.writeLock().lock();
     try {
       synchronized (this) {
-        first.run();
-        for (Path file : Disk.list(folder)) {
-          if (!held.containsKey(String.valueOf(file.getFileName()))) {
-            Files.deleteIfExists(file);
-          }
+        Set<String> present =
+            Disk.list(folder).stream()
+                .map(file -> String.valueOf(file.getFileName()))
+                .collect(Collectors.toSet());
+        first.accept(present);
+        for (String name : Sets.difference(present, held.keySet())) {
+          Files.deleteIfExists(folder.resolve(name));
         }
       }
     } finally {
@@ -297,12 +309,12 @@ public final class Attachments implements AutoCloseable {
     }
   }
 
-  private void keep(FileInfo info, int pins) {
-    Held file = new Held(info);
-    file.pins = pins;
-    synchronized (this) {
-      held.put(info.getName(), file);
-      copies.remove(info.getName());
+  /** Until now a start could delete the file, and an entry must not be stored without it. */
+  private synchronized void keep(FileInfo info, int pins) throws IOException {
+    if (!Disk.exists(path(info.getName()))) {
+      throw new IOException("the replica restarted meanwhile");
     }
+    held.computeIfAbsent(info.getName(), _ -> new Held(info)).pins += pins;
+    copies.remove(info.getName());
   }
 }

@@ -14,3 +14,4 @@
 - **A wrong guess.** Retrying only for a shared patient and id seemed to need the long load's visits in the log. They are there already, in its staged files, and stored rows know when they were born.
 - **The fix for deltas.** Adoption reads the other sources' rows that were born since the comparison, and looks for their patients and visit ids in the staged files (`LateVisits`). It retries only if the outcome would differ: one id on other days, or two forms of one id on the same days. So two systems that share their ids on purpose do not hold each other up. Over 65,536 late visits, or a comparison older than the oldest snapshot, also retry. `aDeltaThatEndsDuringAnotherLoadKeepsItsVisitApartToo` and `butItsOtherVisitsDoNotHoldThatLoadUp` test it.
 - **With kept rows** a delta replaces its patients, so at first no stored row counted toward the majority, and the lone late result was parted again. The rows of unlisted patients now count.
+- **Corrections** have their own entry: [a visit split from its correction](visit-split-from-its-correction.md).

@@ -418,25 +418,86 @@ final class CorrectedRowsTest {
 
   @Test
   void aRefreshKeepsAVisitWithItsEventWhoseDateWasCorrected() throws IOException {
-    Path extract =
-        table(
-            "measurement",
-            """
-            person_id,visit_occurrence_id,measurement_concept_id,measurement_date
-            p1,7,5,2024-01-01
-            p1,7,6,2024-01-02
-            """);
+    Path extract = visits("p1,7,5,2024-01-01", "p1,7,6,2024-01-02");
     sites.load(extract).succeeded();
-    List<String> export = sites.run("export", "--site", "a").succeeded().out().lines().toList();
-    String row =
-        export.stream().filter(line -> line.contains(",2024-01-02")).findAny().orElseThrow();
-    String later = row.replaceFirst(",1,", ",2,").replace(",2024-01-02", ",2024-01-20");
-    sites.load(sites.file(export.getFirst(), later)).succeeded();
+    correctByFile(",2024-01-02", ",2024-01-20");
 
     sites.load(extract, "--replace").succeeded();
     assertThat(sites.events())
         .extracting(event -> event.revision() + " in " + event.details().visit())
         .containsExactlyInAnyOrder("1 in 7", "2 in 7");
+  }
+
+  @Test
+  void aVisitWhoseOnlyEventIsCorrectedStaysApartFromAnotherDataSets() throws IOException {
+    Path wards = visits("p1,7,5,2015-01-01");
+    sites.load(wards, "--source", "wards").succeeded();
+    correctByFile(",2015-01-01", ",2015-01-02");
+    sites.load(visits("p1,7,6,2024-01-01"), "--source", "clinic").succeeded();
+    assertThat(visitsByCode()).containsExactly("OMOP:5 in 7", "OMOP:6 in 7@2024-01-01");
+    sites.load(wards, "--source", "wards", "--replace").succeeded();
+    assertThat(visitsByCode()).containsExactly("OMOP:5 in 7", "OMOP:6 in 7@2024-01-01");
+  }
+
+  @Test
+  void aCorrectionFollowsItsVisitWhenThatIsJoinedOrParted() throws IOException {
+    String own = "p1,7,6,2024-01-01\np1,7,8,2024-01-02";
+    String shared = "p2,1,9,2020-01-01\np3,1,9,2020-01-01";
+    sites.load(visits("p1,7,5,2015-01-01", shared), "--source", "wards").succeeded();
+    sites.load(visits(own), "--source", "clinic").succeeded();
+    correctByFile(",2024-01-02", ",2024-01-03");
+
+    sites.load(visits(own, shared), "--source", "clinic", "--replace").succeeded();
+    assertThat(visitsByCode()).startsWith("OMOP:5 in 7", "OMOP:6 in 7", "OMOP:8 in 7");
+    sites.load(visits(own), "--source", "clinic", "--replace", "--yes").succeeded();
+    assertThat(visitsByCode())
+        .startsWith("OMOP:5 in 7", "OMOP:6 in 7@2024-01-01", "OMOP:8 in 7@2024-01-01");
+
+    sites.run("unload", "--site", "a", "--source", "wards").succeeded();
+    sites.load(visits(own), "--source", "renamed", "--instead-of", "clinic").succeeded();
+    assertThat(visitsByCode()).containsExactly("OMOP:6 in 7", "OMOP:8 in 7");
+  }
+
+  @Test
+  void aCorrectionThatChoseAnotherDataSetsVisitStaysThere() throws IOException {
+    Path clinic = visits("p1,7,6,2024-01-01", "p1,7,8,2024-01-02");
+    sites.load(visits("p1,7,5,2015-01-01"), "--source", "wards").succeeded();
+    sites.load(clinic, "--source", "clinic").succeeded();
+    correctByFile("(,2024-01-02.*,7)@2024-01-01", "$1");
+    sites.load(clinic, "--source", "clinic", "--replace").succeeded();
+    assertThat(visitsByCode())
+        .containsExactly("OMOP:5 in 7", "OMOP:6 in 7@2024-01-01", "OMOP:8 in 7");
+  }
+
+  @Test
+  void anIdThatOnlyLooksPartedStaysItsOwnVisit() throws IOException {
+    Path extract = visits("p1,7,5,2015-01-01", "p1,7@2024-01-01,6,2024-01-02");
+    sites.load(extract).succeeded();
+    correctByFile(",2024-01-02", ",2024-01-03");
+    sites.load(extract, "--replace").succeeded();
+    assertThat(visitsByCode()).containsExactly("OMOP:5 in 7", "OMOP:6 in 7@2024-01-01");
+  }
+
+  private Path visits(String... rows) throws IOException {
+    return table(
+        "measurement",
+        "person_id,visit_occurrence_id,measurement_concept_id,measurement_date\n"
+            + String.join("\n", rows));
+  }
+
+  private List<String> visitsByCode() {
+    return sites.events().stream()
+        .map(event -> event.code() + " in " + event.details().visit())
+        .sorted()
+        .toList();
+  }
+
+  private void correctByFile(String pattern, String replacement) throws IOException {
+    List<String> export = sites.run("export", "--site", "a").succeeded().out().lines().toList();
+    String row =
+        export.stream().filter(line -> line.matches(".*" + pattern + ".*")).findAny().orElseThrow();
+    String corrected = row.replaceFirst(",1,", ",2,").replaceFirst(pattern, replacement);
+    sites.load(sites.file(export.getFirst(), corrected)).succeeded();
   }
 
   @Test

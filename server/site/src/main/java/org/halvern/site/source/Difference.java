@@ -125,16 +125,16 @@ public final class Difference implements Closeable {
   /** Reads the whole load. Refuses it for what {@code --yes} does not override. */
   public void find(Events load, EventStore store, Progress progress) throws IOException {
     try (NewestRows stored = store.newestRows();
-        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null;
-        var visits =
-            new VisitNumbers(request, stored, store.patients(), folder, this::holdVisits)) {
+        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
       KeptTables.requireFollows(request, stored);
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
       gone = stored.new Marks();
       storedBytes = shared.heapBytes();
       charge();
-      compare(visits.keptApartIn(load), shared, progress);
-      visitRemarks = visits.remarks();
+      try (var visits = new VisitNumbers(shared, folder, this::holdVisits)) {
+        compare(visits.keptApartIn(load), shared, progress);
+        visitRemarks = visits.remarks();
+      }
       removeWhatGoes(shared);
       leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
       candidates = shared.changedRows().candidates();

@@ -1,15 +1,18 @@
 package org.halvern.site.source;
 
 import static org.halvern.site.state.VisitDates.asWritten;
+import static org.halvern.site.state.VisitDates.isParted;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -37,7 +40,7 @@ final class VisitNumbers implements Closeable {
   private static final int SAMPLE_PATIENTS = 1000;
 
   /** With its dates, and its place in a table that is being doubled. */
-  private static final int HEAP_BYTES_PER_VISIT = 160;
+  private static final int HEAP_BYTES_PER_VISIT = 168;
 
   private static final int VISITS_BETWEEN_CHARGES = 1024;
 
@@ -57,6 +60,15 @@ final class VisitNumbers implements Closeable {
     /** The id under which the source has it already. */
     @Nullable String stored;
 
+    /** Ids that only look parted, since the load has them so. */
+    Set<String> lookalikes = Set.of();
+
+    VisitCorrections.@Nullable OfVisit corrected;
+
+    boolean othersHave(String id) {
+      return isParted(id) ? parted.containsKey(id) : !plain.isEmpty();
+    }
+
     boolean isOfBoth() {
       return !own.isEmpty() && !others.isEmpty();
     }
@@ -65,6 +77,7 @@ final class VisitNumbers implements Closeable {
   private final LoadRequest request;
   private final NewestRows stored;
   private final PatientTable patients;
+  private final VisitCorrections corrections;
   private final Path folder;
   private final LongConsumer holds;
   private final LongObjectHashMap<Visit> visits = new LongObjectHashMap<>();
@@ -72,22 +85,22 @@ final class VisitNumbers implements Closeable {
   private final RoaringBitmap listed = new RoaringBitmap();
   private @Nullable Spool spool;
 
+  /** Whether no data set that has gone can be why an earlier release parted a visit. */
+  private final boolean mendsEarlierRelease;
+
   /** Of the visits whose patient and id another data set has too. */
   private long onSameDays;
 
   private long onOtherDays;
 
-  VisitNumbers(
-      LoadRequest request,
-      NewestRows stored,
-      PatientTable patients,
-      Path folder,
-      LongConsumer holds) {
+  VisitNumbers(BatchComparison.Shared shared, Path folder, LongConsumer holds) {
     this.holds = holds;
-    this.request = request;
-    this.stored = stored;
-    this.patients = patients;
     this.folder = folder;
+    request = shared.request();
+    stored = shared.stored();
+    patients = shared.patients();
+    corrections = new VisitCorrections(shared);
+    mendsEarlierRelease = request.replacesEarlierRelease() && !request.lineage().hasAbandoned();
   }
 
   /** If the site has had another data set, this first reads the whole load. */
@@ -97,9 +110,12 @@ final class VisitNumbers implements Closeable {
     }
     List<SourceRows> others = request.otherDataSetsIn(stored);
     // What was parted from a source that has gone keeps its id.
-    if (others.isEmpty() && !(request.holdsRows() && request.followsUnload())) {
+    if (others.isEmpty()
+        && !(request.holdsRows() && request.followsUnload())
+        && !corrections.anyIsParted()) {
       return load;
     }
+    corrections.read(this::charge);
     Spool sent = new Spool(folder);
     spool = sent;
     for (Event event = load.next(); event != null; event = load.next()) {
@@ -109,7 +125,15 @@ final class VisitNumbers implements Closeable {
     sent.finish();
     addStoredPatients();
     scan(SourceRows.named(request.name()), this::noteOwn);
+    if (!request.order().insteadOf().isEmpty()) {
+      scan(SourceRows.named(request.order().insteadOf()), VisitNumbers::noteHad);
+    }
     others.forEach(source -> scan(source, VisitNumbers::noteOther));
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      for (var visit : visits.values()) {
+        noteCorrections(visit.value, finder);
+      }
+    }
     for (var visit : visits.values()) {
       if (visit.value.isOfBoth() && visit.value.own.meets(visit.value.others)) {
         onSameDays++;
@@ -118,6 +142,9 @@ final class VisitNumbers implements Closeable {
       }
     }
     boolean sharesIds = onSameDays > onOtherDays;
+    for (var visit : visits.values()) {
+      followWithCorrections(visit.value, sharesIds);
+    }
     EventSource again = sent.read();
     return () -> {
       Event event = again.next();
@@ -161,6 +188,12 @@ final class VisitNumbers implements Closeable {
       withVisits.add(patient);
       Visit visit = visitOf(request.patient(event.patient()), event);
       visit.own.note(event);
+      String id = event.details().visit();
+      if (isParted(id)) {
+        visit.lookalikes = Sets.union(visit.lookalikes, Set.of(id)).immutableCopy();
+      } else if (visit.corrected != null) {
+        visit.corrected.noteSent(event);
+      }
     }
   }
 
@@ -177,18 +210,29 @@ final class VisitNumbers implements Closeable {
       visit.hasStandingRows = true;
       visit.own.note(row);
     }
-    if (!id.equals(asWritten(id)) || (stands && visit.stored == null)) {
+    if (isParted(id) ? !visit.lookalikes.contains(id) : stands && visit.stored == null) {
       visit.stored = id;
+    }
+    noteHad(visit, row);
+  }
+
+  private static void noteHad(Visit visit, Event row) {
+    if (visit.corrected != null) {
+      visit.corrected.noteStored(row);
+    }
+  }
+
+  private static void noteCorrections(Visit visit, NewestRows.Finder finder) {
+    if (visit.corrected != null) {
+      visit.corrected.sortOut(
+          finder, visit.lookalikes, visit.own::note, row -> noteOther(visit, row));
     }
   }
 
   private static void noteOther(Visit visit, Event row) {
-    if (row.revision() > 1) {
-      return; // A correction has the visit of the row that it corrects, whatever its new date.
-    }
     visit.others.note(row);
     String id = row.details().visit();
-    if (id.equals(asWritten(id))) {
+    if (!isParted(id)) {
       visit.plain.note(row);
     } else {
       visit.parted = visit.parted.isEmpty() ? new TreeMap<>() : visit.parted;
@@ -203,8 +247,9 @@ final class VisitNumbers implements Closeable {
           stored.new Marks(),
           withVisits::contains,
           row -> {
-            if (!row.event().details().visit().isEmpty()) {
-              action.accept(visitOf(row.event().patient(), row.event()), row.event());
+            Event event = row.event();
+            if (!event.details().visit().isEmpty() && !VisitCorrections.isOne(event)) {
+              action.accept(visitOf(event.patient(), event), event);
             }
           });
     }
@@ -214,36 +259,61 @@ final class VisitNumbers implements Closeable {
     String id = sent.details().visit();
     Visit visit =
         namesVisit(sent) ? visits.get(VisitDates.keyOf(request.patient(sent.patient()), id)) : null;
-    if (visit == null || !id.equals(asWritten(id))) {
+    if (visit == null || isParted(id)) {
       return sent;
-    } else if (visit.stored != null && (visit.hasStandingRows || !sharesIds)) {
-      return visit.stored.equals(asWritten(visit.stored))
-          ? sent
-          : sent.with(sent.details().withVisit(visit.stored));
+    }
+    String given = idOf(visit, id, sharesIds);
+    return given.equals(id) ? sent : sent.with(sent.details().withVisit(given));
+  }
+
+  /** The id under which the load's events of the visit are stored. */
+  private String idOf(Visit visit, String written, boolean sharesIds) {
+    String known =
+        visit.corrected == null ? visit.stored : visit.corrected.onlyKnownId().orElse(visit.stored);
+    if (known != null && (visit.hasStandingRows || (!sharesIds && !isPartedFromNothing(visit)))) {
+      return isParted(known) ? known : written;
     }
     // Of two visits that were parted, it is the one on its days.
     for (Map.Entry<String, VisitDates> other : visit.parted.entrySet()) {
       if (visit.own.meets(other.getValue()) && !visit.own.meets(visit.plain)) {
-        return sent.with(sent.details().withVisit(other.getKey()));
+        return other.getKey();
       }
     }
     return !sharesIds
             && !visit.plain.isEmpty()
             && visit.isOfBoth()
             && !visit.own.meets(visit.others)
-        ? sent.with(sent.details().withVisit(visit.own.parted(id)))
-        : sent;
+        ? visit.own.parted(written)
+        : written;
+  }
+
+  /** Release 0.3 took a file of corrections for another data set. */
+  private boolean isPartedFromNothing(Visit visit) {
+    return visit.others.isEmpty()
+        && (mendsEarlierRelease || (visit.corrected != null && visit.corrected.anyHasPlainId()));
+  }
+
+  private void followWithCorrections(Visit visit, boolean sharesIds) {
+    if (visit.corrected != null) {
+      visit.corrected.follow(written -> idOf(visit, written, sharesIds), visit::othersHave);
+    }
   }
 
   private Visit visitOf(String patient, Event event) {
     long key = VisitDates.keyOf(patient, asWritten(event.details().visit()));
     if (!visits.containsKey(key)) {
       if (visits.size() % VISITS_BETWEEN_CHARGES == 0) {
-        holds.accept((long) HEAP_BYTES_PER_VISIT * visits.size());
+        charge();
       }
-      visits.put(key, new Visit());
+      var visit = new Visit();
+      visit.corrected = corrections.of(key);
+      visits.put(key, visit);
     }
     return visits.get(key);
+  }
+
+  private void charge() {
+    holds.accept((long) HEAP_BYTES_PER_VISIT * visits.size() + corrections.heapBytes());
   }
 
   @Override

@@ -22,13 +22,17 @@ public final class VisitDates {
     return Hashing.murmur3_128().hashUnencodedChars(patient + '\0' + shortened(writtenId)).asLong();
   }
 
-  static long keyOf(Event stored) {
+  public static long keyOf(Event stored) {
     return keyOf(stored.patient(), asWritten(stored.details().visit()));
   }
 
   /** A stored visit's id as its data set has it. */
   public static String asWritten(String visit) {
     return visit.indexOf('@') < 0 ? visit : PARTED.matcher(visit).replaceFirst("");
+  }
+
+  public static boolean isParted(String visit) {
+    return !visit.equals(asWritten(visit));
   }
 
   private static String shortened(String id) {

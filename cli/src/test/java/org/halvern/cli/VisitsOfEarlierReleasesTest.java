@@ -1,0 +1,73 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two releases were given the same loads and files of corrections. The archives have the data sets.
+ *
+ * <p>In the source split, B of p1, p2 and p3 was put 18 days later, and then the source was
+ * refreshed. From a later export, C of p2 was redated and B of p3 put back. An event file has D in
+ * p3's visit.
+ *
+ * <p>The source wards has D in a visit 1 of q1 and r1, whose A and B lie in another visit 1, in the
+ * sources clinic and moved. B of q1 was redated, and B of r1 was given the visit_key 1.
+ */
+class VisitsOfEarlierReleasesTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    cluster.stop();
+  }
+
+  @Test
+  void aVisitThatWasSplitFromItsCorrectionIsWholeInNewSnapshots() throws IOException {
+    KeptFolder.start(cluster, VisitsOfEarlierReleasesTest.class, "0.3.0-visits.zip");
+    String old = ask("B").at("/snapshot/id").asText();
+    for (int load = 0; load < 2; load++) {
+      KeptFolder.reload(cluster, "split").succeeded();
+      KeptFolder.reload(cluster, "clinic").succeeded();
+      assertThat(inTheVisitOfA("B")).containsExactly("p1", "p2", "p3", "q1");
+      assertThat(inTheVisitOfA("C")).containsExactly("p2");
+      assertThat(inTheVisitOfA("D")).containsExactly("p3");
+    }
+    assertThat(inTheVisitOfA("B", "--snapshot", old)).containsExactly("p3", "q1");
+
+    assertThat(KeptFolder.reload(cluster, "moved").expect(2).err())
+        .contains("correct its visit_key to 1@2024-01-01");
+    KeptFolder.reload(cluster, "moved", "--yes").succeeded();
+    KeptFolder.reload(cluster, "moved").succeeded();
+    assertThat(inTheVisitOfA("B")).doesNotContain("r1");
+  }
+
+  /** That release kept no two visits apart. */
+  @Test
+  void aCorrectionGoesWithAVisitThatIsPartedOnlyNow() throws IOException {
+    KeptFolder.start(cluster, VisitsOfEarlierReleasesTest.class, "0.2.0-visits.zip");
+    for (String source : List.of("clinic", "moved", "wards", "split")) {
+      KeptFolder.reload(cluster, source).succeeded();
+    }
+    assertThat(inTheVisitOfA("B")).contains("p1", "p2", "q1", "r1");
+    assertThat(inTheVisitOfA("D")).containsExactly("p3");
+  }
+
+  private List<String> inTheVisitOfA(String code, Object... options) {
+    return ask(code, options).get("members").valueStream().map(JsonNode::asText).sorted().toList();
+  }
+
+  private JsonNode ask(String code, Object... options) {
+    String query = "\"LOINC:A\" AND \"LOINC:%s\" IN THE SAME VISIT".formatted(code);
+    Stream<Object> words = Stream.of("--json", "--members", query);
+    return cluster
+        .run("query", Stream.concat(words, Stream.of(options)).toArray())
+        .succeeded()
+        .json();
+  }
+}

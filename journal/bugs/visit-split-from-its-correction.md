@@ -1,0 +1,14 @@
+# A visit was split from its corrected event
+
+- **Found by** reading the code, and reproduced with releases 0.3.0 and 0.2.0. Release 0.1.0 stored no visits.
+- **How it showed.** `IN THE SAME VISIT` missed the patient, after the upgrade's steps and after every later refresh.
+- **Causes.**
+  - A refresh by 0.3.0 took a file of corrections for another data set. If a corrected date lay outside its visit's days, the rest of the visit became `7@2024-01-01`, and the correction and any feed stayed in `7`. Later loads kept that id.
+  - A correction never followed its visit to another id. So the upgrade from 0.2.0, which parts visits for the first time, split them too. So did a load that changed the majority, and `--instead-of`.
+- **Fix.** A correction belongs to the data set whose row it corrects, as the row's id or its stored original tells (`VisitCorrections`). It dates that data set's visit, and gets its next revision when the visit's id changes. A visit that 0.3.0 parted from no other data set gets its plain id back. Old snapshots keep their rows.
+- **Where the data cannot tell.** A correction that has another data set's form of the id may have been split off, or put there on purpose. The first load after the upgrade stops and names it. From then on loads split nothing, so it stays.
+- **What failed.** The first fix passed over every row past revision 1. It mended no stored split, and hid a visit whose only event was corrected, so another data set's visit of that id joined it.
+- **What was rejected.** Only moving the correction to the parted id would leave a feed's events outside. Only restoring the plain id would split off corrections that were made from a later export.
+- **Limit.** If one load both moves a correction to another patient, as a FHIR merge does, and changes its visit's id, the correction follows at the next load at best.
+- **Cost.** At a site with several data sets, a load holds the live corrections that name a visit, charged at about 1 KB each. Not timed.
+- **Tests.** `VisitsOfEarlierReleasesTest`, on folders that those releases wrote, and five tests of visits in `CorrectedRowsTest`.

@@ -16,7 +16,7 @@ Each ran once on `a3dc5146`, by `testing/checker/check run --pace 0.5`, three at
 | 9110 | 2 | 12 | | Passed |
 
 The examples in both reports lie in the same 63 seconds, when the machine had 4.9 to 5.7 runnable threads a core. Each follows the restart of all of a site's replicas.
-We infer that cold replicas got too little CPU, as [before](answers-that-are-due.md), but did not trace it, and did not run either seed again. Crowding the machine was our mistake, since it leaves the cause open.
+We inferred that cold replicas got too little CPU, as [before](answers-that-are-due.md). Crowding the machine was our mistake, since it left the cause open. It was [traced later](bugs/starved-node-serves-cold.md).
 
 ## A case that the new rule ends
 

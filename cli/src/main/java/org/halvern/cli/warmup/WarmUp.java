@@ -1,18 +1,17 @@
 package org.halvern.cli.warmup;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.halvern.gateway.PracticeGateway;
 import org.halvern.gateway.run.Question;
 import org.halvern.language.ParsedQuery;
@@ -43,35 +42,49 @@ public final class WarmUp {
   /** How often each query is run. The first time costs ten times the second, and little is left. */
   private static final int LAPS = Integer.getInteger("halvern.warmUp.laps", 4);
 
-  /** On a starved machine, a cold node is better than none. */
-  private static final int MOST_SECONDS = Integer.getInteger("halvern.warmUp.seconds", 10);
+  /** Of an {@link Allowance}. A cold node is better than one whose warm-up never ends. */
+  private static final Duration LIMIT =
+      Duration.ofSeconds(Integer.getInteger("halvern.warmUp.seconds", 10));
 
-  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+  private volatile boolean over;
 
   public boolean isOver() {
-    return over.isDone();
+    return over;
   }
 
   /** It does not block. */
   public void start(NodeContext node) {
     if (node.self().role() == Role.LEDGER || LAPS == 0) {
-      over.complete(true);
+      over = true;
       return;
     }
-    var _ = over.completeOnTimeout(false, MOST_SECONDS, SECONDS);
-    Thread.ofPlatform().name("warm-up").daemon().start(() -> run(node));
+    start(() -> run(node), LIMIT);
+  }
+
+  void start(Runnable practice, Duration limit) {
+    Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(practice);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Allowance.outwait(thread, limit);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } finally {
+            over = true;
+          }
+        });
   }
 
   private void run(NodeContext node) {
     Stopwatch time = Stopwatch.createStarted();
     try {
       practise(node);
-      LOG.info("Warmed up in {} ms", time.elapsed().toMillis());
+      LOG.info(
+          over ? "Gave up warming up after {} ms" : "Warmed up in {} ms",
+          time.elapsed().toMillis());
     } catch (IOException | InterruptedException | RuntimeException failure) {
       // As on a full disk, where the node can still answer queries.
       LOG.warn("Could not warm up, so the first queries will be slow", failure);
-    } finally {
-      over.complete(true);
     }
   }
 

@@ -259,7 +259,7 @@ def withdrawals() -> None:
     count("after the undo", COUNT)
     command("withdraw --erase", "-f", patients)
     count("with some erased", COUNT - WITHDRAWN)
-    endpoint(GATEWAY, "GET /v1/withdrawals", right=lambda got: len(got) == 32 * WITHDRAWN)
+    endpoint(GATEWAY, "GET /v1/withdrawals", right=lambda got: len(got) == 32 * (WITHDRAWN + 1))
     endpoint(SITE, "GET /v1/erasures", right=lambda got: len(got) == 32 * WITHDRAWN)
     endpoint(LEDGER, "GET /v1/admin/withdrawals", right=lambda got: got["complete"])
     endpoint(LEDGER, "POST /v1/admin/withdrawals", lambda: {"patients": [f"nobody-{next(serial)}"]})

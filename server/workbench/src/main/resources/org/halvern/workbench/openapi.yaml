@@ -864,7 +864,7 @@ paths:
       tags: [gateway]
       security: [{token: [members, "export:SITE"]}]
       responses:
-        "200": {description: 32 bytes for each patient., content: {application/octet-stream: {}}}
+        "200": {description: 32 bytes for each patient and for the latest act., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/erasures:
     get:

@@ -65,3 +65,24 @@ One road has no command: the volumes of the ledger and of all sites that knew ar
 | Tell every site before a withdrawal is acknowledged | Hiding must work with a site down, and the heard half could still have gone back. |
 | Compare the machine's boot id, or a clock | A volume can be swapped under a stopped node with no reboot, and a power cut ages the files as a rollback does. |
 | Keep the half for a ledger that knows of no withdrawal | That is the very ledger that has lost the first one. |
+
+## A site that is deleted from `cluster.yaml`
+
+Both rules count "the sites", which meant those that the ledger knows or its `cluster.yaml` lists. A ledger that went back to before `add-site` has only the file. Deleting the site there ended the wait and lowered the half, with no word and no audit entry, and `status` even advised it. A ledger that is rebuilt from nothing had the same hole for every site.
+A site that the ledger knew was always waited for. This argument too was written before the code.
+
+**The rule.** Every node keeps the names of the unretired sites in a file, `known-sites`. The ledger sends its roster with the first reply after a change, so whoever has called it since `add-site` has the name. Through a follower that relays, it may take two calls. A name leaves only when a ledger says that it is retired.
+A ledger in doubt *expects* every site that it does not know, and that is named during the doubt by its own `cluster.yaml`, or by the file or the `cluster.yaml` of any node that it hears. An expected site counts towards the half and must be heard for rule 2, whatever is deleted later. A rebuild takes them all in as unheard sites.
+`retire-site --lose-withdrawals` now takes an expected site too, so the one way out is explicit and audited.
+
+**Why it is safe.** Both rules only get harder as the set grows, so no new history is admitted. Names come in the testimony that confirms a site, so a site never counts before its names do.
+After a rebuild a late site counts by its report. That follows a standing, and so the new roster, and it carries the names that the roster lacks. The ledger takes those in first, and each raises the half by one.
+Once rule 1 holds with the expected sites counted, the list is whole, and those that are not configured are dropped.
+
+**When no node can know.** Say that the site is deleted from every `cluster.yaml` before the ledger starts, and each node that is heard has gone back to before `add-site`, or has not reached the ledger since. Then every byte on those nodes is what it would be had the site never been added. In that network the ledger must answer, so it does in this one.
+Having most sites witness `add-site` would not close this, since they may be the ones that went back.
+
+**A retired site** is dropped from the file at once, before its list is handed over. Until then only `cluster.yaml` keeps it, and `retire-site` fails and says that it must stay there.
+
+**What it costs.** A site that was only laid out can no longer be deleted to end a doubt: start it, or retire it, which uses up its name. A node that missed a retirement brings the name back to a ledger that is rebuilt from nothing, and the site must be retired again.
+A site that lies, or has a stale `cluster.yaml`, can name sites that never were. That raises the half, which its silence could not, and leaves names to be retired after a rebuild. It cannot shorten a doubt.

@@ -134,12 +134,7 @@ final class RemoteLedger implements Ledger {
       if (pending.containsKey(node.name())) {
         return;
       }
-      Request request =
-          Request.newBuilder()
-              .setCommand(command)
-              .setSeen(witnessing.seen())
-              .setRelay(relay)
-              .build();
+      Request request = witnessing.request(command).setRelay(relay).build();
       // A slow node gets longer as the search goes on, so that slowness alone never fails a call.
       Duration limit = Duration.ofNanos(hedgeNanos * HEDGE_TIMES_PER_ATTEMPT + elapsedNanos());
       CompletableFuture<Reply> attempt = link.call(node, request, limit);

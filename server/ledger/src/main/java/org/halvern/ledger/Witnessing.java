@@ -22,6 +22,7 @@ import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Reply;
+import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Standing;
@@ -44,6 +45,7 @@ import org.halvern.replication.Seating;
  */
 final class Witnessing {
   private static final String SEEN_FILE = "ledger-seen";
+  private static final String SITES_FILE = "known-sites";
   private static final Duration TELL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ASK_OTHERS_AFTER = Duration.ofMillis(30);
   private static final String UNTOLD =
@@ -52,6 +54,7 @@ final class Witnessing {
   private final NodeContext node;
   private final boolean atSite;
   private final HighestSeen seen;
+  private final RememberedSites sites;
   private volatile LongSupplier withdrawals = () -> 0;
 
   private volatile Supplier<Seating> seating = () -> Seating.NONE;
@@ -75,6 +78,7 @@ final class Witnessing {
     this.node = node;
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
+    sites = new RememberedSites(node.dataDir().resolve(SITES_FILE));
     if (atSite) {
       node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
       node.rpcServer()
@@ -91,8 +95,22 @@ final class Witnessing {
     return seen.get();
   }
 
+  /** The command, with what this node remembers of the ledger. */
+  Request.Builder request(Command command) {
+    Request.Builder request =
+        Request.newBuilder().setCommand(command).setSeen(seen.get()).setRoster(sites.digest());
+    List<String> unlisted = sites.unlisted();
+    if (atSite && !unlisted.isEmpty() && (command.hasFloor() || command.hasReport())) {
+      request.getCommandBuilder().addAllUnlistedSites(unlisted);
+    }
+    return request;
+  }
+
   /** Returns once the reply may be used, or refuses if it cannot be witnessed well enough. */
   void note(Command command, Reply reply) {
+    if (reply.hasRoster()) {
+      sites.take(reply.getRoster());
+    }
     Standing standing = reply.getResult().getStanding();
     boolean trusted = atSite && reply.getResult().hasStanding() && standing.getDoubt().isEmpty();
     boolean hasFloor = trusted && Floors.isKnown(standing);
@@ -147,7 +165,11 @@ final class Witnessing {
   /** For a ledger that checks itself. */
   Testimony testify(Testimony.Builder testimony) {
     return complete(
-        testimony.setMayHaveForgotten(mayHaveForgotten).setWithdrawals(withdrawals.getAsLong()));
+        testimony
+            .setMayHaveForgotten(mayHaveForgotten)
+            .setWithdrawals(withdrawals.getAsLong())
+            .addAllSites(
+                Sets.union(Set.copyOf(sites.names()), Set.copyOf(node.cluster().sites()))));
   }
 
   /** Adds the marks and the seats, which are read last since the rest vouches for them. */

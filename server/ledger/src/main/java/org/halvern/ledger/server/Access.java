@@ -6,6 +6,7 @@ import org.halvern.ledger.Act;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Command;
 import org.halvern.model.Refusal;
+import org.halvern.node.config.Names;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 
@@ -17,6 +18,7 @@ final class Access {
 
   static void check(NodeConfig caller, Command command) {
     if (!allows(caller, command)
+        || !mayName(caller, command)
         || !command.getAuditList().stream().allMatch(entry -> mayRecord(caller, entry))) {
       throw new Refusal(
           Refusal.Kind.FORBIDDEN,
@@ -64,6 +66,12 @@ final class Access {
           caller.role() == Role.LEDGER;
       case GENESIS, TICK, FILLER, SCRUB, REVIEW, REBUILD, REGISTER, KIND_NOT_SET -> false;
     };
+  }
+
+  private static boolean mayName(NodeConfig caller, Command command) {
+    return command.getUnlistedSitesCount() == 0
+        || (command.getSite().equals(caller.site())
+            && command.getUnlistedSitesList().stream().allMatch(Names::isValid));
   }
 
   /** A node writes to the audit trail only in its own name, and only of its own kind of work. */

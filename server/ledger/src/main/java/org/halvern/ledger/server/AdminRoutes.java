@@ -105,7 +105,7 @@ final class AdminRoutes {
   private void retireSite(Context request, Principal who) throws IOException, InterruptedException {
     String site = request.pathParam("site");
     LedgerAdmin once = admin.under(RequestKey.of(request));
-    if (!admin.withdrawals().getInDoubt() || admin.standing(site).getRetired()) {
+    if (!admin.withdrawals().getInDoubt() || isRetired(site)) {
       once.retireSite(who.name(), site);
     } else if (request.contentLength() > 0
         && Json.readObject(request, MAX_BODY_BYTES).path("loseWithdrawals").booleanValue()) {
@@ -134,6 +134,12 @@ final class AdminRoutes {
     others.forEach(other -> unlogged.addAll(admin.standing(other).getUnloggedAtList()));
     Json.send(
         request, 200, describe(now).putPOJO("unloggedAt", unlogged).putPOJO("leavesWith", others));
+  }
+
+  /** Refuses a name that the ledger neither knows nor expects. */
+  private boolean isRetired(String site) {
+    return !admin.overview().getDoubts().getExpectedSitesList().contains(site)
+        && admin.standing(site).getRetired();
   }
 
   private boolean mayRelyOnARevocation() {

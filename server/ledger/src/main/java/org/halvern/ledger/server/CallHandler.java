@@ -15,6 +15,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Result;
+import org.halvern.ledger.wire.Roster;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.model.Refusal;
 import org.halvern.model.WithdrawalKey;
@@ -84,6 +85,10 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
         outcome.cancel(false);
         throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");
       }
+    }
+    Roster roster = machine.roster();
+    if (roster.getDigest() != request.getRoster()) {
+      reply.setRoster(roster);
     }
     if (reply.getResult().hasDefinition()) {
       // A ledger that forgot this unnoticed would give its number to another text.

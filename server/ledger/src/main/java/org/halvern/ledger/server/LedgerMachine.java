@@ -27,6 +27,7 @@ import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Genesis;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
+import org.halvern.ledger.wire.Roster;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
@@ -56,6 +57,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   private volatile @Nullable HashFunction sealer;
   private volatile long ageMillis;
   private volatile int epoch;
+  private volatile Roster roster = Roster.getDefaultInstance();
 
   private volatile StoreCheck check = new StoreCheck();
   private volatile Consumer<String> onDamage = _ -> {};
@@ -100,7 +102,12 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
       for (Command command : batch.getCommandsList()) {
         open().adoptDay(batch.getDay());
         results.addResults(open().apply(command));
-        if (command.hasGenesis() || command.hasTick() || command.hasRebuild()) {
+        if (command.hasGenesis()
+            || command.hasTick()
+            || command.hasRebuild()
+            || command.hasAddSite()
+            || command.hasRetireSite()
+            || command.getUnlistedSitesCount() > 0) {
           publish(open());
         }
       }
@@ -245,6 +252,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return epoch;
   }
 
+  Roster roster() {
+    return roster;
+  }
+
   boolean isFounded() {
     return sealer != null;
   }
@@ -308,6 +319,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   private void publish(LedgerState current) {
     ageMillis = current.ageMillis();
     epoch = current.doubts().getEpoch();
+    roster = current.roster();
     // The keys are swapped so that a seal is never also the check of a snapshot id.
     sealer = current.genesis().map(g -> Hashing.sipHash24(g.getKey1(), g.getKey0())).orElse(null);
   }

@@ -43,7 +43,7 @@ record LedgerStatus(
             new Problem(
                 Problem.Cause.UNREACHABLE,
                 Problem.Effect.STOPS_QUERIES,
-                "answers lack every site until the ledger is sure again which patients have withdrawn; it needs half of the sites for that, or all if those have restarted too. Start the missing ones. Retire one that is gone for good, and take one that was never added out of cluster.yaml"));
+                "answers lack every site until the ledger is sure again which patients have withdrawn; it needs half of the sites for that, or all if those have restarted too. Start the missing ones. Retire one that is gone for good; taking it out of cluster.yaml does not end the wait"));
       }
       details.put(
           "retiredSites", machine.knownSites().stream().filter(machine::isRetired).toList());

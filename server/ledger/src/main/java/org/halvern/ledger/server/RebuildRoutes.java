@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
 import org.halvern.ledger.RequestKey;
@@ -86,10 +87,12 @@ record RebuildRoutes(
       throw new Refusal(Refusal.Kind.UNAVAILABLE, node.self().name() + " does not lead the ledger");
     }
     node.config().refresh();
-    List<String> sites = node.cluster().sites();
     var testimonies = SiteWitness.poll(node, node.cluster().nodes(), SiteWitness.LONG_TIMEOUT);
+    Set<String> expected = witnesses.expectedAfter(testimonies.values());
+    List<String> sites =
+        Stream.concat(node.cluster().sites().stream(), expected.stream()).distinct().toList();
     Set<String> unbroken = witnesses.unbrokenAmong(testimonies);
-    boolean mayLoseWithdrawals = !witnesses.sufficesToTrust(unbroken);
+    boolean mayLoseWithdrawals = !witnesses.sufficesToTrust(unbroken, expected);
     int highestEpoch =
         testimonies.values().stream()
             .flatMapToInt(

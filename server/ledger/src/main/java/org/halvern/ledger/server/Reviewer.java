@@ -2,6 +2,7 @@ package org.halvern.ledger.server;
 
 import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -173,8 +174,9 @@ final class Reviewer implements AutoCloseable {
                 || review.getVouchingSitesCount() > doubts.getVouchingSitesCount()))
         && !(review.getMayLackWithdrawals() && !doubts.getMayLackWithdrawals())
         && review.getConfirmedSitesList().stream().noneMatch(unconfirmed::contains)
+        && doubts.getExpectedSitesList().containsAll(review.getExpectedSitesList())
         && unconfirmed.stream()
-            .allMatch(site -> cluster.sites().contains(site) || machine.isKnown(site))) {
+            .allMatch(site -> counts(site, cluster, doubts.getExpectedSitesList()))) {
       return;
     }
     Command.Builder command = Command.newBuilder().setReview(review);
@@ -193,6 +195,10 @@ final class Reviewer implements AutoCloseable {
                       cluster.sites())));
     }
     commit(command);
+  }
+
+  private boolean counts(String site, ClusterConfig cluster, Collection<String> expected) {
+    return machine.isKnown(site) || cluster.sites().contains(site) || expected.contains(site);
   }
 
   private static boolean mayYetVouch(NodeConfig witness, Doubts doubts) {
@@ -243,6 +249,14 @@ final class Reviewer implements AutoCloseable {
     Set<String> witnessing =
         new TreeSet<>(afterRestart ? List.of() : doubts.getVouchingSitesList());
     witnessing.addAll(replicas.sitesThatSay(vouching, this::remembersAll));
+    WitnessQuorum quorum = new WitnessQuorum(node, machine);
+    Set<String> expected =
+        afterRestart
+                || doubts.getUnwitnessed()
+                || doubts.getLostEntries()
+                || review.getLostEntries()
+            ? quorum.expectedAfter(heard.values())
+            : Set.of();
     // A site that was restored from a backup has its withdrawals, but no mark that proves them.
     Set<String> differing = new TreeSet<>(confirmed);
     if (!afterRestart) {
@@ -253,9 +267,7 @@ final class Reviewer implements AutoCloseable {
     differing.removeAll(
         replicas.sitesThatSay(
             vouching, said -> said.getWithdrawals() == 0 || said.getWithdrawals() == list));
-    differing.removeIf(
-        site ->
-            machine.isRetired(site) || !(machine.isKnown(site) || cluster.sites().contains(site)));
+    differing.removeIf(site -> machine.isRetired(site) || !counts(site, cluster, expected));
 
     return review
         .setAfterRestart(afterRestart)
@@ -263,10 +275,11 @@ final class Reviewer implements AutoCloseable {
         .addAllConfirmedSites(confirmed)
         .addAllVouchingSites(witnessing)
         .addAllDifferingSites(differing)
+        .addAllExpectedSites(expected)
         .setMayLackWithdrawals(
             (review.getLostEntries() || doubts.getLostEntries())
                 && heard.values().stream().anyMatch(said -> said.getWithdrawals() != 0))
-        .setWitnessed(new WitnessQuorum(node, machine).sufficesToTrust(witnessing))
+        .setWitnessed(quorum.sufficesToTrust(witnessing, expected))
         .build();
   }
 

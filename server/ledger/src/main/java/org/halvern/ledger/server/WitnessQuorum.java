@@ -3,9 +3,11 @@ package org.halvern.ledger.server;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.Names;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcMethod;
@@ -136,9 +139,19 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return areMost(told, known) && areMost(told, Sets.filter(unretired(), machine::isKnown));
   }
 
+  /** The sites that the ledger does not know, and may have forgotten. */
+  Set<String> expectedAfter(Collection<Testimony> heard) {
+    Set<String> named = new TreeSet<>(node.cluster().sites());
+    named.addAll(machine.doubts().getExpectedSitesList());
+    heard.forEach(said -> named.addAll(said.getSitesList()));
+    machine.knownSites().forEach(named::remove);
+    named.removeIf(site -> !Names.isValid(site));
+    return named;
+  }
+
   /** It counts the sites that are only laid out too, since the ledger may have forgotten them. */
-  boolean sufficesToTrust(Set<String> vouching) {
-    Set<String> all = unretired();
+  boolean sufficesToTrust(Set<String> vouching, Set<String> expected) {
+    Set<String> all = Sets.union(unretired(), expected);
     long present = vouching.stream().filter(all::contains).filter(machine::isKnown).count();
     return present > 0 && 2 * present >= all.size() + machine.sitesChangedInDoubt();
   }

@@ -1,8 +1,10 @@
 package org.halvern.ledger.state;
 
+import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.halvern.ledger.wire.Roster;
 import org.halvern.ledger.wire.StoredSite;
 import org.halvern.model.Refusal;
 
@@ -26,6 +28,15 @@ final class KnownSites {
 
   Collection<Site> all() {
     return byName.values();
+  }
+
+  Roster roster() {
+    Roster.Builder roster = Roster.newBuilder();
+    for (Site site : all()) {
+      var _ = site.retired ? roster.addRetiredSites(site.name) : roster.addSites(site.name);
+    }
+    long digest = Hashing.farmHashFingerprint64().hashBytes(roster.build().toByteArray()).asLong();
+    return roster.setDigest(digest).build();
   }
 
   boolean isActive(String name) {

@@ -171,6 +171,11 @@ final class WithdrawalTable {
     store.put(LAST_REBUILD, rebuild);
   }
 
+  void noteMissedByRebuild(String site) {
+    store.putLong(AWAITED, store.getLong(AWAITED) + 1);
+    store.put(LAST_REBUILD, lastRebuild().toBuilder().addForgetfulSites(site).build());
+  }
+
   private Rebuild lastRebuild() {
     return Objects.requireNonNullElse(
         store.get(LAST_REBUILD, Rebuild.parser()), Rebuild.getDefaultInstance());

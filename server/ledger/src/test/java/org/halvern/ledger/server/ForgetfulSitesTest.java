@@ -139,6 +139,72 @@ class ForgetfulSitesTest {
     }
   }
 
+  @Test
+  void aRebuiltLedgerWaitsForADeletedSiteThatAnotherRemembers() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      var _ = cluster.client("b-1").reach();
+      loseLedgerAndDeleteSiteA(cluster);
+      cluster.restart("b-1");
+
+      rebuild(cluster);
+
+      assertThat(missingSites(cluster).path("a").asText()).isEqualTo("unheard");
+    }
+  }
+
+  @Test
+  void aSiteThatMissedTheRebuildNamesADeletedOneBeforeItCounts() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      var _ = cluster.client("b-1").reach();
+      loseLedgerAndDeleteSiteA(cluster);
+      rebuild(cluster);
+      assertThat(missingSites(cluster).has("a")).as("before any node can know").isFalse();
+
+      cluster.restart("b-1");
+      cluster.site("b").write();
+
+      assertThat(missingSites(cluster)).hasToString("{\"a\":\"unheard\"}");
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/withdrawals", "").body())
+          .contains("does not know who has withdrawn");
+    }
+  }
+
+  @Test
+  void aRetiredSiteIsNotWaitedForAgain() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      var _ = cluster.client("b-1").reach();
+      cluster.http(cluster.leader(), "POST", "/v1/admin/sites/a/retire", "");
+      var _ = cluster.client("b-1").reach();
+      loseLedgerAndDeleteSiteA(cluster);
+      cluster.restart("b-1");
+
+      rebuild(cluster);
+
+      assertThat(missingSites(cluster).has("a")).isFalse();
+    }
+  }
+
+  /** Leaves the ledger's nodes running on empty disks, and all others stopped. */
+  private static void loseLedgerAndDeleteSiteA(LedgerCluster cluster) throws IOException {
+    List.of("a-1", "b-1", GATEWAY).forEach(cluster::stop);
+    LEDGERS.forEach(cluster::stop);
+    cluster.configure(nodes -> nodes.stream().filter(node -> !"a".equals(node.site())).toList());
+    for (String node : LEDGERS) {
+      MoreFiles.deleteDirectoryContents(
+          cluster.dataDir(node), RecursiveDeleteOption.ALLOW_INSECURE);
+      cluster.restart(node);
+    }
+  }
+
+  private static void rebuild(LedgerCluster cluster) throws IOException {
+    for (String node : LEDGERS) {
+      cluster.http(node, "POST", "/v1/admin/rebuild/allow", "");
+    }
+    String confirmed = "{\"voidTokens\": true}";
+    assertThat(cluster.http(cluster.leader(), "POST", "/v1/admin/rebuild", confirmed).body())
+        .contains("\"mayLoseWithdrawals\":true");
+  }
+
   /** Only site a still knows of a withdrawal, and it is cut off. */
   private static void rollBackAllButTheSilentKeeper(LedgerCluster cluster) throws IOException {
     List<String> machine = Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY, "b-1")).toList();

@@ -86,3 +86,23 @@ Having most sites witness `add-site` would not close this, since they may be the
 
 **What it costs.** A site that was only laid out can no longer be deleted to end a doubt: start it, or retire it, which uses up its name. A node that missed a retirement brings the name back to a ledger that is rebuilt from nothing, and the site must be retired again.
 A site that lies, or has a stale `cluster.yaml`, can name sites that never were. That raises the half, which its silence could not, and leaves names to be retired after a rebuild. It cannot shorten a doubt.
+
+## What an answer says meanwhile
+
+An answer in doubt called every site missing, so nobody could tell from it which hospital to ring. The checker's judge and `RebuildLedgerTest` had been loosened to allow that.
+
+**The rule.** No site is asked, as before. `missingSites` names those that the ledger waits for, those that are gone for another reason, and those that the gateway knows to be down. The rest are `withheldSites`, and a note says why. Such an answer has `certainCount` 0, and no other count.
+
+**Why it is safe.** The snapshot's gone sites are unchanged, and they alone decide who is asked, by queries and by exports. The new list is read only where the answer is written. So no patient is counted, 0 is a true lower bound, and no upper one is given.
+
+**What cannot be had.** Take two histories. In one, the power was cut, and all but site b are back. In the other, a and b were told of an act, and then all but b were rolled back to before it, and are back. The running nodes hold the same bytes in both, and so reply alike.
+
+| Wish | Why not |
+| --- | --- |
+| A certain member, or the exact `reachableCount` of sites that are not missing | In the first history it counts some patient. Let the act be that patient's withdrawal. The other choice, 0, is untrue in the first history. So the field is left out. |
+| Issued tokens work once any half of the sites is heard | Let the act be that token's revocation. Even an empty answer would show it the sites' versions and saved definitions. They get 503. |
+| A query that has none of the silent sites, by `sites` or on an old snapshot, misses none | It would be complete, which fails as the first wish does. It names all of its own sites, as before. |
+
+**The judge** now fails an answer that calls a sound site missing in doubt, even with most sites away, which it excused before it was loosened. Its only exception is the last row. The wider excuse stays for the first two rows alone: `withheldSites`, and refused tokens.
+
+**A site that never started** is now the only one that is named, but its answers are as empty. `DeletedSiteTest` is the history that looks the same, so ending that wait would bring its loss back. [The other waits](pacts-of-the-ledger.md#a-second-look-at-the-waits) stay too.

@@ -159,6 +159,11 @@ class Answer(Call):
     wait_ms: int = 0
 
 
+def unread_sites(read: Call) -> list[str]:
+    """The sites whose events an answer does not show."""
+    return [*read.body.get("missingSites", []), *read.body.get("withheldSites", [])]
+
+
 @dataclass
 class Export(Call):
     """Its body has `snapshot`, `version` and `csv`."""

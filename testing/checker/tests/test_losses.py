@@ -164,43 +164,54 @@ def a_site_with_no_open_correction_is_missing_with_an_unconfirmed_one(story: Sto
     del body["undeterminedCount"]
 
 
-def _miss_all_sites(story: Story) -> None:
+def _withhold_site_a(story: Story) -> None:
     body = story.ask_without_b(0, 0, [], 0).body
-    body.update(canBeFinished=True, missingSites=["a", "b"])
+    body.update(canBeFinished=True, missingSites=["b"], withheldSites=["a"])
     del body["undeterminedCount"]
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
-def all_sites_are_missing_though_half_kept_running(story: Story, planted: bool) -> None:
+def a_site_is_withheld_though_half_kept_running(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"] + GROUPS["a"][: 1 if planted else 2], 1)
     story.fault("down", GROUPS["b"], 30)
     story.now += 15
-    _miss_all_sites(story)
+    _withhold_site_a(story)
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
-def all_sites_are_missing_though_half_restarted_only_later(story: Story, planted: bool) -> None:
+def a_site_is_withheld_though_half_restarted_only_later(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)
     story.fault("down", GROUPS["b"], 60)
     story.now += 15 if planted else 0
     story.fault("down", GROUPS["a"], 1)
     story.now += 15
-    _miss_all_sites(story)
+    _withhold_site_a(story)
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
-def all_sites_are_missing_though_half_are_up(story: Story, planted: bool) -> None:
+def a_site_is_withheld_though_half_are_up(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)
     story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"]), 30)
     story.now += 15
-    _miss_all_sites(story)
+    _withhold_site_a(story)
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)
-def all_sites_are_missing_just_after_a_restart_though_none_was_down(story: Story, planted: bool) -> None:
+def a_site_is_withheld_just_after_a_restart_though_none_was_down(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)
     story.now += 6.5 if planted else 5.5
-    _miss_all_sites(story)
+    _withhold_site_a(story)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def a_site_that_is_back_is_called_missing_with_a_silent_one(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"] + GROUPS["a"], 1)
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    _withhold_site_a(story)
+    if planted:
+        body = story.history.all(Answer)[-1].body
+        body["missingSites"] += body.pop("withheldSites")
 
 
 @plants(Planted, "stays-available", faults_known=True)

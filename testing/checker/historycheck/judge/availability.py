@@ -174,6 +174,8 @@ class AvailabilityJudge:
             return
         if self._is_refused_without_cause(answer):
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
+        if "withheldSites" in answer.body and not self._may_lack_witnesses(answer, self._still_away(answer)):
+            yield Finding("hides-a-replica", answer.start, f"{what}, and asked no site, though enough could vouch")
         for site in answer.body.get("missingSites", []):
             if site not in self._sites or self._may_be_lost(site, answer) or self._may_wait(site, answer):
                 continue
@@ -215,12 +217,13 @@ class AvailabilityJudge:
     def _may_wait(self, site: str, answer: Answer) -> bool:
         """True if the site has an open correction with another, which may have completed it unknown to the ledger.
 
-        All sites wait while a restarted ledger has heard too few of them to know who has withdrawn.
+        All sites of a snapshot are missing while a restarted ledger waits for one that the snapshot does not have.
         """
-        if set(self._sites_of(answer)) <= set(answer.body["missingSites"]) and self._may_lack_witnesses(
-            answer, self._still_away(answer)
-        ):
-            return True
+        named = set(self._sites_of(answer))
+        if named <= set(answer.body["missingSites"]):
+            away = self._still_away(answer)
+            if away - named and self._may_lack_witnesses(answer, away):
+                return True
         parts = (
             fate.write
             for fate in self._seen.by_site[site]

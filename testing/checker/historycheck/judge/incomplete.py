@@ -25,7 +25,8 @@ class IncompleteJudge:
         body, missing, lacks = answer.body, answer.body.get("missingSites", []), self._history.header.lacks
         if not missing or "count" in body or "members" in body:
             yield "incomplete-says-so", f"it has the fields {sorted(body)} and misses {missing}"
-        due = ["reachableCount", *["maxCount"] * ("undeterminedCount" in body)] * ("further-counts" not in lacks)
+        counts = ["reachableCount"] * (not body.get("withheldSites")) + ["maxCount"] * ("undeterminedCount" in body)
+        due = counts * ("further-counts" not in lacks)
         if lacking := {*due, *["canBeFinished"] * ("can-be-finished" not in lacks)} - set(body):
             yield "incomplete-says-so", f"it lacks {sorted(lacking)}"
         if body.get("canBeFinished") and "lostSites" in body:

@@ -6,7 +6,7 @@ from dataclasses import replace
 from itertools import accumulate, pairwise
 from math import inf
 
-from ..history import Act, Answer, Export, Finding, History, LedgerLoss
+from ..history import Act, Answer, Export, Finding, History, LedgerLoss, unread_sites
 from .eras import IN_FLIGHT_SECONDS, awaits_rebuild, is_leaving, is_misnamed, may_be_forgotten, may_lack_a_site
 from .visibility import Fate, Snapshot, Visibility
 
@@ -49,7 +49,7 @@ def _check_names(history: History, seen: Visibility) -> Iterator[Finding]:
             changing = {act.site for act in changes if act.start < read.end and read.start < act.end}
             # While cluster.yaml misnames a site, that name may be a missing site too.
             if is_misnamed(history, read):
-                changing |= set(read.body.get("missingSites", [])) - sites
+                changing |= set(unread_sites(read)) - sites
             absent = {act.site for act in changes if (act.end < read.start) == (act.name == "retire-site")}
             if set(versions) - changing != sites - absent - changing:
                 yield Finding("one-snapshot", read.end, f"{name} names the sites {versions}")
@@ -150,7 +150,7 @@ def _never_shown(history: History, seen: Visibility) -> dict[str, set[str]]:
     missed: dict[str, set[str]] = {}
     for read, name, versions in _reads(history):
         if isinstance(read, Answer) and awaits_rebuild(history, seen.snapshots[name].made, seen.snapshots[name].made):
-            missed[name] = missed.get(name, set(versions)) & set(read.body.get("missingSites", []))
+            missed[name] = missed.get(name, set(versions)) & set(unread_sites(read))
     return missed
 
 
@@ -165,7 +165,7 @@ def _newest_reads(history: History) -> Iterator[tuple[Answer | Export, str, dict
     """A ledger that has lost entries cannot know a silent site's version, and must only call that site missing."""
     for read, name, versions in _reads(history):
         if not read.asked_snapshot:
-            unknown = read.body.get("missingSites", []) if awaits_rebuild(history, read.start, read.end) else []
+            unknown = unread_sites(read) if awaits_rebuild(history, read.start, read.end) else []
             yield read, name, {site: version for site, version in versions.items() if site not in unknown}
 
 

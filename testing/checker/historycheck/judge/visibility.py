@@ -8,7 +8,7 @@ from itertools import accumulate
 from math import inf
 
 from ..eventfile import events_in
-from ..history import NOT_SENT, Answer, Attempt, Event, Export, History, Write
+from ..history import NOT_SENT, Answer, Attempt, Event, Export, History, Write, unread_sites
 from ..names import Names, writes_in
 
 
@@ -126,7 +126,7 @@ class Visibility:
         if not answer.buckets:
             return
         members = set(answer.body.get("members") or answer.body.get("certainMembers") or [])
-        missing, because = answer.body.get("missingSites", []), f"census of {name}"
+        missing, because = unread_sites(answer), f"census of {name}"
         for fate in filter(None, map(self.fates.get, writes_in(answer.buckets))):
             if (site := fate.write.site) in versions and fate.write.events:
                 present = fate.write.events[-1].patient in members

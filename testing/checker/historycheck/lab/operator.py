@@ -4,7 +4,7 @@ import re
 import time
 from pathlib import Path
 
-from ..history import Command
+from ..history import Command, unread_sites
 from ..judge.outages import RECOVERY_SECONDS
 from .scene import Scene
 
@@ -102,6 +102,6 @@ class Operator:
         answer = recorder.readers.census(None, [0], recorder.readers.gateway(random))
         return (
             "snapshot" in answer.body
-            and set(answer.body.get("missingSites", [])).isdisjoint(sites)
+            and set(unread_sites(answer)).isdisjoint(sites)
             and all(recorder.writers.try_once(site, random.choice(self._cluster.groups[site]), 3) for site in sites)
         )

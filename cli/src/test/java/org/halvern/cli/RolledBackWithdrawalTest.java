@@ -40,7 +40,9 @@ final class RolledBackWithdrawalTest {
     CLUSTER.run("backup", "--site", "a", backup).succeeded();
 
     rollBackWithoutSiteA(volumes);
-    assertThat(((Answer.Incomplete) ask()).certainMembers()).isEmpty();
+    var inDoubt = (Answer.Incomplete) ask();
+    assertThat(inDoubt.certainMembers()).isEmpty();
+    assertThat(inDoubt.body().path("reachableCount").asInt()).isZero();
 
     // The backup has the withdrawal, but no mark of the ledger.
     TestCluster.delete(folderOf("a-1"));

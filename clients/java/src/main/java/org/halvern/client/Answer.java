@@ -75,6 +75,11 @@ public sealed interface Answer {
       return ClientJson.strings(body.path("lostSites"));
     }
 
+    /** Sites that are up, but were not asked, since a missing one may know who has withdrawn. */
+    public List<String> withheldSites() {
+      return ClientJson.strings(body.path("withheldSites"));
+    }
+
     /** Whether to ask again on its snapshot once the missing sites are back, or on a new one. */
     public boolean canBeFinished() {
       return body.path("canBeFinished").asBoolean();
@@ -90,7 +95,10 @@ public sealed interface Answer {
       return exact(body, "maxCount");
     }
 
-    /** The count by the events of the sites that answered. It is not the cohort's, nor a bound. */
+    /**
+     * The count by the events of the sites that answered. It is not the cohort's, nor a bound. Only
+     * if there are no {@link #withheldSites}.
+     */
     public long reachableCount() {
       return exact(body, "reachableCount");
     }

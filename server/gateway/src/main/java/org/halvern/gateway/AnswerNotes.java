@@ -52,6 +52,10 @@ final class AnswerNotes {
       notes.add(
           "Withdrawals of patients have changed since this snapshot was made. The answer leaves out all who are withdrawn now, so it may differ from an earlier one.");
     }
+    if (!answer.withheldSites().isEmpty()) {
+      notes.add(
+          "No site was asked. The ledger has restarted or was rebuilt, and a missing site may be the last to know that a patient has withdrawn.");
+    }
     request.atlas().ifPresent(atlas -> notes.addAll(atlas.notes()));
     return notes;
   }

@@ -2,6 +2,7 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Collection;
@@ -72,7 +73,11 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   /** Attrition, index instants and unmatched codes are left out: a missing site may change each. */
   private void incomplete() throws IOException {
     json.writeStringField("status", "incomplete");
-    strings("missingSites", answer.missingSites());
+    strings("missingSites", Sets.difference(answer.missingSites(), answer.withheldSites()));
+    boolean withholds = !answer.withheldSites().isEmpty();
+    if (withholds) {
+      strings("withheldSites", answer.withheldSites());
+    }
     json.writeBooleanField("canBeFinished", answer.canBeFinished());
     if (!answer.lostSites().isEmpty()) {
       strings("lostSites", answer.lostSites());
@@ -85,11 +90,15 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
                 tallies.possible(),
                 tallies.most(answer.maxCount(asker.totals())));
     count("certainCount", bounds.certain());
-    if (!answer.snapshot().hasUnknownSites() && !answer.snapshot().directory().mayHideTooMany()) {
+    if (!withholds
+        && !answer.snapshot().hasUnknownSites()
+        && !answer.snapshot().directory().mayHideTooMany()) {
       count("undeterminedCount", bounds.undetermined());
       count("maxCount", bounds.most());
     }
-    count("reachableCount", disclosure().count(tallies.cohort()));
+    if (!withholds) {
+      count("reachableCount", disclosure().count(tallies.cohort()));
+    }
     context(AnswerNotes.of(request, answer, asker));
     if (request.members() && asker.seesCertainMembers()) {
       members("certainMembers");

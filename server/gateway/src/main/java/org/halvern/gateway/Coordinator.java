@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.security.SecureRandom;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -307,12 +309,23 @@ record Coordinator(
         attempt.whole,
         ImmutableSortedSet.copyOf(outcome.missingSites()),
         found.lostSites(),
+        withheldSites(found),
         found.canBeFinished(),
         findings,
         new QueryResult.Timing(
             NANOSECONDS.toMillis(outcome.startNanos() - queued),
             NANOSECONDS.toMillis(attempt.snapshotNanos),
             NANOSECONDS.toMillis(System.nanoTime() - attempt.startNanos)));
+  }
+
+  /**
+   * None if the ledger waits for no site of this query, since the answer must miss one of those.
+   */
+  private Set<String> withheldSites(Snapshots.Found found) {
+    Set<String> withheld = found.withheldSites();
+    return withheld.isEmpty() || found.absentSites().isEmpty()
+        ? Set.of()
+        : Sets.difference(withheld, flow.health().downAmong(withheld));
   }
 
   /**

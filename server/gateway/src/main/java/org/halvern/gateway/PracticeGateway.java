@@ -60,14 +60,15 @@ public final class PracticeGateway implements AutoCloseable {
 
     @Override
     public CompletableFuture<Found> find(String id, Duration timeout) {
-      return completedFuture(new Found(snapshot, gone, gone, gone.isEmpty()));
+      return completedFuture(new Found(snapshot, gone, gone, ImmutableSet.of(), gone.isEmpty()));
     }
 
     /** A snapshot that is asked for by its id lacks a site. */
     @Override
     public CompletableFuture<Found> take(Optional<String> id, Act act, Duration timeout) {
       ImmutableSet<String> missing = id.isPresent() ? gone : ImmutableSet.of();
-      return completedFuture(new Found(snapshot, missing, missing, missing.isEmpty()));
+      return completedFuture(
+          new Found(snapshot, missing, missing, ImmutableSet.of(), missing.isEmpty()));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.gateway.run.Question;
@@ -20,6 +21,8 @@ import org.halvern.model.query.Selector;
  * All that can be said about one query. It is the exact cohort only if no site is missing.
  *
  * @param snapshot with only the sites that the request chose; {@code whole} has all
+ * @param missingSites all whose events were not read
+ * @param withheldSites those of them that are sound, and wait only for the ledger to hear the rest
  */
 record QueryResult(
     Question question,
@@ -27,6 +30,7 @@ record QueryResult(
     Snapshot whole,
     ImmutableSortedSet<String> missingSites,
     ImmutableSet<String> lostSites,
+    Set<String> withheldSites,
     boolean snapshotCanBeFinished,
     Findings findings,
     Timing timing) {

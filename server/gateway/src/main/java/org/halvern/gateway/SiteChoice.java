@@ -64,6 +64,7 @@ record SiteChoice(ImmutableSet<String> names, boolean bySite) {
             found.snapshot().only(this::includes),
             Sets.intersection(found.goneSites(), names).immutableCopy(),
             Sets.intersection(found.lostSites(), names).immutableCopy(),
+            Sets.intersection(found.withheldSites(), names).immutableCopy(),
             found.canBeFinished());
   }
 

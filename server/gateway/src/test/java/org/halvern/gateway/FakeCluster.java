@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -144,6 +145,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   volatile boolean fetchesVocabulary;
   volatile String token;
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
+  volatile ImmutableSet<String> withheldSites = ImmutableSet.of();
 
   private final SystemClock clock = new SystemClock();
   private final List<Relay> relays = new ArrayList<>();
@@ -320,7 +322,12 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     }
     return id.equals(data.snapshot().id())
         ? CompletableFuture.completedFuture(
-            new Found(withErasures(data.snapshot()), goneSites, goneSites, goneSites.isEmpty()))
+            new Found(
+                withErasures(data.snapshot()),
+                goneSites,
+                Sets.difference(goneSites, withheldSites).immutableCopy(),
+                withheldSites,
+                goneSites.isEmpty()))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
   }
 
@@ -329,7 +336,8 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     return id.isPresent()
         ? find(id.get(), timeout)
         : CompletableFuture.completedFuture(
-            new Found(data.snapshot(), ImmutableSet.of(), ImmutableSet.of(), true));
+            new Found(
+                data.snapshot(), ImmutableSet.of(), ImmutableSet.of(), ImmutableSet.of(), true));
   }
 
   @Override

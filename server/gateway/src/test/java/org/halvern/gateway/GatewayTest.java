@@ -321,6 +321,26 @@ class GatewayTest {
   }
 
   @Test
+  void withheldSitesAreNeitherAskedNorCalledMissing() throws IOException {
+    String id = members().body().at("/snapshot/id").asText();
+    cluster.goneSites = ImmutableSet.of("a", "b", "c");
+    cluster.withheldSites = ImmutableSet.of("a", "c");
+
+    JsonNode body = cluster.query(Map.of("query", QUERY, "members", true, "snapshot", id)).body();
+    assertThat(strings(body.get("missingSites"))).containsExactly("b");
+    assertThat(strings(body.get("withheldSites"))).containsExactly("a", "c");
+    assertThat(strings(body.get("certainMembers"))).isEmpty();
+    assertThat(body.fieldNames())
+        .toIterable()
+        .doesNotContain("reachableCount", "maxCount", "undeterminedCount");
+
+    JsonNode chosen =
+        cluster.query(Map.of("query", QUERY, "sites", List.of("a"), "snapshot", id)).body();
+    assertThat(strings(chosen.get("missingSites"))).containsExactly("a");
+    assertThat(chosen.get("certainCount").asInt()).isZero();
+  }
+
+  @Test
   void aSiteRetiredSinceTheSnapshotIsMissing() throws IOException {
     String id = members().body().at("/snapshot/id").asText();
     cluster.goneSites = ImmutableSet.of("a");

@@ -110,6 +110,7 @@ final class SnapshotCalls implements Snapshots {
         Messages.snapshot(cut),
         ImmutableSet.copyOf(cut.getGoneSitesList()),
         ImmutableSet.copyOf(cut.getLostSitesList()),
+        ImmutableSet.copyOf(cut.getWithheldSitesList()),
         cut.getCanBeFinished());
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.Snapshot;
 
@@ -15,12 +16,15 @@ public interface Snapshots {
    * @param goneSites those of its sites that were retired later, are known to have lost its
    *     version, or may know more than the ledger does; they count as missing
    * @param lostSites those of the gone ones that never serve it again
+   * @param withheldSites those of the gone ones that would serve it, if the ledger were sure who
+   *     has withdrawn
    * @param canBeFinished false if it will never give a complete answer, whichever sites come back
    */
   record Found(
       Snapshot snapshot,
       ImmutableSet<String> goneSites,
       ImmutableSet<String> lostSites,
+      ImmutableSet<String> withheldSites,
       boolean canBeFinished) {
     /** For a query that reads another snapshot too, and so misses whatever either does. */
     public Found needing(Found other) {
@@ -28,7 +32,16 @@ public interface Snapshots {
           snapshot,
           Sets.union(goneSites, other.goneSites).immutableCopy(),
           Sets.union(lostSites, other.lostSites).immutableCopy(),
+          Sets.difference(
+                  Sets.union(withheldSites, other.withheldSites),
+                  Sets.union(absentSites(), other.absentSites()))
+              .immutableCopy(),
           canBeFinished && other.canBeFinished);
+    }
+
+    /** Those that are gone for a reason of their own. */
+    public Set<String> absentSites() {
+      return Sets.difference(goneSites, withheldSites);
     }
   }
 

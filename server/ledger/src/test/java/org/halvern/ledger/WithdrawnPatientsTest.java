@@ -69,6 +69,15 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   @Test
+  void onlyTheSilentSitesAreAbsentMeanwhile() {
+    Snapshot old = ledger.newest();
+    restartConfirming("c");
+
+    assertThat(found(old).absentSites()).containsExactly("a", "b");
+    assertThat(found(ledger.newest()).needing(found(old)).withheldSites()).containsExactly("c");
+  }
+
+  @Test
   void aLedgerThatMayHaveForgottenAnUndoGivesNoUpperBound() {
     Snapshot old = ledger.newest();
     act(Order.HIDE, a, b);

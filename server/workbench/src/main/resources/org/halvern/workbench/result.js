@@ -162,12 +162,13 @@ export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
       element("dt", "", "and at most"),
       element("dd", "", maxCount === undefined ? "any number" : shown(maxCount)),
     ),
-    element(
-      "p",
-      "hint reachable",
-      `The events of the other sites alone give ${countIn(answer, reachableCount)}.`,
-      " The missing ones could raise or lower that.",
-    ),
+    reachableCount !== undefined &&
+      element(
+        "p",
+        "hint reachable",
+        `The events of the other sites alone give ${countIn(answer, reachableCount)}.`,
+        " The missing ones could raise or lower that.",
+      ),
     ...notes(answer),
     blurring(answer),
     snapshot(answer.snapshot),

@@ -74,7 +74,7 @@ export interface Incomplete {
   sites?: string[];
   certainCount: Count;
   maxCount?: Count;
-  reachableCount: Count;
+  reachableCount?: Count;
   blurred?: boolean;
   snapshot: Snapshot;
 }

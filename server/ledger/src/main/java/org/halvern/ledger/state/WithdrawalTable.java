@@ -2,10 +2,12 @@ package org.halvern.ledger.state;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.halvern.ledger.wire.ChangeWithdrawals;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.ReadWithdrawals;
@@ -99,9 +101,12 @@ final class WithdrawalTable {
   Cut describe(Cut cut) {
     Cut.Builder described = cut.toBuilder().setWithdrawals(now());
     if (described.getWithdrawals().getInDoubt()) {
+      List<String> all = cut.getVersionsList().stream().map(Version::getSite).toList();
+      Set<String> absent = Sets.union(Set.copyOf(cut.getGoneSitesList()), recovery.awaitedSites());
       described
           .clearGoneSites()
-          .addAllGoneSites(cut.getVersionsList().stream().map(Version::getSite).toList());
+          .addAllGoneSites(all)
+          .addAllWithheldSites(all.stream().filter(site -> !absent.contains(site)).toList());
     }
     return described.build();
   }

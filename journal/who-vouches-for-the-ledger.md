@@ -82,6 +82,9 @@ Once rule 1 holds with the expected sites counted, the list is whole, and those 
 **When no node can know.** Say that the site is deleted from every `cluster.yaml` before the ledger starts, and each node that is heard has gone back to before `add-site`, or has not reached the ledger since. Then every byte on those nodes is what it would be had the site never been added. In that network the ledger must answer, so it does in this one.
 Having most sites witness `add-site` would not close this, since they may be the ones that went back.
 
+**A mistyped name** stayed expected for good in the first version, which only `--lose-withdrawals` ended. We saw that by reading the checker's slip `edited-name`. So a name from a `cluster.yaml` is kept with each node that the file puts there, and leaves once every one of them has answered as a sound replica of a site that the ledger knows and waits for.
+A folder belongs to one site, so such a node has nothing of another to show. Whoever empties the nodes of a real site and seats them elsewhere has destroyed its copy. A name from `known-sites` has no node, and never leaves this way.
+
 **A retired site** is dropped from the file at once, before its list is handed over. Until then only `cluster.yaml` keeps it, and `retire-site` fails and says that it must stay there.
 
 **What it costs.** A site that was only laid out can no longer be deleted to end a doubt: start it, or retire it, which uses up its name. A node that missed a retirement brings the name back to a ledger that is rebuilt from nothing, and the site must be retired again.

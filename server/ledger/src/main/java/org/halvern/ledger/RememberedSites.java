@@ -56,8 +56,8 @@ final class RememberedSites {
     return digest;
   }
 
-  synchronized List<String> names() {
-    return List.copyOf(names);
+  synchronized Set<String> names() {
+    return Set.copyOf(names);
   }
 
   /** Those that the last roster lacked. */

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Mention;
+import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
@@ -164,12 +166,13 @@ final class Witnessing {
 
   /** For a ledger that checks itself. */
   Testimony testify(Testimony.Builder testimony) {
+    Set<String> remembered = sites.names();
+    remembered.forEach(site -> testimony.addMentions(Mention.newBuilder().setSite(site)));
     return complete(
         testimony
             .setMayHaveForgotten(mayHaveForgotten)
             .setWithdrawals(withdrawals.getAsLong())
-            .addAllSites(
-                Sets.union(Set.copyOf(sites.names()), Set.copyOf(node.cluster().sites()))));
+            .addAllMentions(Mentions.in(node.cluster(), remembered)));
   }
 
   /** Adds the marks and the seats, which are read last since the rest vouches for them. */

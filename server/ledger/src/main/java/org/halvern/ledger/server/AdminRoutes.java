@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.wire.Holdings;
+import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Standing;
@@ -138,7 +139,7 @@ final class AdminRoutes {
 
   /** Refuses a name that the ledger neither knows nor expects. */
   private boolean isRetired(String site) {
-    return !admin.overview().getDoubts().getExpectedSitesList().contains(site)
+    return !Mentions.sites(admin.overview().getDoubts().getExpectedList()).contains(site)
         && admin.standing(site).getRetired();
   }
 

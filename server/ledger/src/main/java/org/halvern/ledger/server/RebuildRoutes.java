@@ -16,6 +16,7 @@ import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Result;
@@ -88,7 +89,7 @@ record RebuildRoutes(
     }
     node.config().refresh();
     var testimonies = SiteWitness.poll(node, node.cluster().nodes(), SiteWitness.LONG_TIMEOUT);
-    Set<String> expected = witnesses.expectedAfter(testimonies.values());
+    Set<String> expected = Mentions.sites(witnesses.expectedAfter(testimonies));
     List<String> sites =
         Stream.concat(node.cluster().sites().stream(), expected.stream()).distinct().toList();
     Set<String> unbroken = witnesses.unbrokenAmong(testimonies);

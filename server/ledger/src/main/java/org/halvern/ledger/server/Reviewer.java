@@ -14,6 +14,8 @@ import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
+import org.halvern.ledger.wire.Mention;
+import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
@@ -150,12 +152,15 @@ final class Reviewer implements AutoCloseable {
         Sets.difference(
             doubts.getDoubtedFromMap().keySet(), Set.copyOf(doubts.getForgottenSitesList()));
     boolean awaitsQuorum = doubts.getUnwitnessed();
+    Set<String> expected = Mentions.sites(doubts.getExpectedList());
+    List<String> mentioned = doubts.getExpectedList().stream().map(Mention::getNode).toList();
     List<NodeConfig> asked =
         cluster.nodes().stream()
             .filter(
                 witness ->
                     suspects.remove(witness)
                         || afterRestart
+                        || mentioned.contains(witness.name())
                         || (awaitsQuorum && mayYetVouch(witness, doubts))
                         || unconfirmed.stream().anyMatch(site -> site.equals(witness.site())))
             .toList();
@@ -174,9 +179,8 @@ final class Reviewer implements AutoCloseable {
                 || review.getVouchingSitesCount() > doubts.getVouchingSitesCount()))
         && !(review.getMayLackWithdrawals() && !doubts.getMayLackWithdrawals())
         && review.getConfirmedSitesList().stream().noneMatch(unconfirmed::contains)
-        && doubts.getExpectedSitesList().containsAll(review.getExpectedSitesList())
-        && unconfirmed.stream()
-            .allMatch(site -> counts(site, cluster, doubts.getExpectedSitesList()))) {
+        && doubts.getExpectedList().equals(review.getExpectedList())
+        && unconfirmed.stream().allMatch(site -> counts(site, cluster, expected))) {
       return;
     }
     Command.Builder command = Command.newBuilder().setReview(review);
@@ -250,13 +254,14 @@ final class Reviewer implements AutoCloseable {
         new TreeSet<>(afterRestart ? List.of() : doubts.getVouchingSitesList());
     witnessing.addAll(replicas.sitesThatSay(vouching, this::remembersAll));
     WitnessQuorum quorum = new WitnessQuorum(node, machine);
-    Set<String> expected =
+    Set<Mention> mentions =
         afterRestart
                 || doubts.getUnwitnessed()
                 || doubts.getLostEntries()
                 || review.getLostEntries()
-            ? quorum.expectedAfter(heard.values())
+            ? quorum.expectedAfter(heard)
             : Set.of();
+    Set<String> expected = Mentions.sites(mentions);
     // A site that was restored from a backup has its withdrawals, but no mark that proves them.
     Set<String> differing = new TreeSet<>(confirmed);
     if (!afterRestart) {
@@ -275,7 +280,7 @@ final class Reviewer implements AutoCloseable {
         .addAllConfirmedSites(confirmed)
         .addAllVouchingSites(witnessing)
         .addAllDifferingSites(differing)
-        .addAllExpectedSites(expected)
+        .addAllExpected(mentions)
         .setMayLackWithdrawals(
             (review.getLostEntries() || doubts.getLostEntries())
                 && heard.values().stream().anyMatch(said -> said.getWithdrawals() != 0))

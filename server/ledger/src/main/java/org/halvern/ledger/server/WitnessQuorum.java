@@ -3,15 +3,16 @@ package org.halvern.ledger.server;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Mention;
+import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.ledger.wire.TokenName;
@@ -139,13 +140,27 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return areMost(told, known) && areMost(told, Sets.filter(unretired(), machine::isKnown));
   }
 
-  /** The sites that the ledger does not know, and may have forgotten. */
-  Set<String> expectedAfter(Collection<Testimony> heard) {
-    Set<String> named = new TreeSet<>(node.cluster().sites());
-    named.addAll(machine.doubts().getExpectedSitesList());
-    heard.forEach(said -> named.addAll(said.getSitesList()));
-    machine.knownSites().forEach(named::remove);
-    named.removeIf(site -> !Names.isValid(site));
+  /**
+   * The sites that the ledger does not know, and may have forgotten. A mistyped name leaves once
+   * each of its nodes speaks for another site.
+   */
+  Set<Mention> expectedAfter(Map<NodeConfig, Testimony> heard) {
+    Set<String> known = Set.copyOf(machine.knownSites());
+    Set<Mention> named = new LinkedHashSet<>(machine.doubts().getExpectedList());
+    named.addAll(Mentions.in(node.cluster(), known));
+    heard.values().forEach(said -> named.addAll(said.getMentionsList()));
+    Map<String, String> speaksFor =
+        Maps.filterValues(heard, Testimony::getCounts).keySet().stream()
+            .filter(witness -> witness.role() == Role.SITE)
+            .collect(Collectors.toMap(NodeConfig::name, NodeConfig::requireSite, (one, _) -> one));
+    named.removeIf(
+        mention -> {
+          String site = mention.getSite();
+          String actual = speaksFor.getOrDefault(mention.getNode(), site);
+          return !Names.isValid(site)
+              || known.contains(site)
+              || (known.contains(actual) && !machine.isRetired(actual));
+        });
     return named;
   }
 

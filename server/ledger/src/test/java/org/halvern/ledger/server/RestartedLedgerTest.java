@@ -163,7 +163,9 @@ class RestartedLedgerTest {
       cluster.configure(
           nodes ->
               nodes.stream()
-                  .map(node -> "spare".equals(node.site()) ? asSite("planned", node) : node)
+                  .map(
+                      node ->
+                          "spare".equals(node.site()) ? asSite("planned", "planned-1", node) : node)
                   .toList());
       for (String node : LEDGERS) {
         cluster.restart(node);
@@ -174,9 +176,34 @@ class RestartedLedgerTest {
     }
   }
 
-  private static NodeConfig asSite(String site, NodeConfig node) {
+  @Test
+  void aMistypedSiteIsAwaitedOnlyUntilItsNodesAnswerForTheRealOne() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      cluster.stop("a-1");
+      for (String name : List.of("typo", "a")) {
+        LEDGERS.forEach(cluster::stop);
+        cluster.configure(
+            nodes ->
+                nodes.stream()
+                    .map(node -> node.name().equals("a-1") ? asSite(name, "a-1", node) : node)
+                    .toList());
+        for (String node : LEDGERS) {
+          cluster.restart(node);
+        }
+        await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
+        assertThat(missingSites(cluster).has("typo")).isTrue();
+      }
+
+      cluster.restart("a-1");
+
+      await(() -> missingSites(cluster).isObject() && !missingSites(cluster).has("a"));
+      assertThat(missingSites(cluster)).isEmpty();
+    }
+  }
+
+  private static NodeConfig asSite(String site, String name, NodeConfig node) {
     return new NodeConfig(
-        site + "-1",
+        name,
         node.role(),
         site,
         node.host(),

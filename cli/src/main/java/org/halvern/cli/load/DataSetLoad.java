@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.SiteSource;
+import org.halvern.client.WithdrawalsClient;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStream;
@@ -74,11 +76,15 @@ record DataSetLoad(
       Intake intake;
       try {
         String dealing = sites.size() == 1 ? "" : seed + " " + sites;
+        Predicate<String> isErased =
+            SourceOptions.kindOf(data) == LoadOrder.Kind.RESOURCES
+                ? kept.purge(new WithdrawalsClient(client).erasedAt(sites.getFirst()))
+                : Terms.NOBODY;
         RowStore rows = kept.begin(shares, options.mode(), data.format(), dealing);
         if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
           rows.takePlaceOf(replacedNotes);
         }
-        intake = read(data, notation, visitFile, shares, ids, rows);
+        intake = read(data, notation, visitFile, shares, ids, rows, isErased);
         kept.propose(intake.declared().tables());
       } catch (Refusal refusal) {
         throw JointSave.adding(refusal, JointSave.NOTHING_SAVED);
@@ -141,7 +147,8 @@ record DataSetLoad(
       @Nullable Path visitFile,
       List<SiteShare> shares,
       PatientIdCheck ids,
-      RowStore rows)
+      RowStore rows,
+      Predicate<String> isErased)
       throws IOException {
     List<List<EventSink>> sinks = new ArrayList<>();
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
@@ -152,7 +159,9 @@ record DataSetLoad(
     try (var progress = new ReadingProgress(err)) {
       Terms terms =
           options.terms(
-              seed, new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()));
+              seed,
+              new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()),
+              isErased);
       var intake = new Intake(sinks, terms, rows, progress);
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {

@@ -45,13 +45,14 @@ record KeptRowsPurge(HalvernClient client, Path all, String site) {
     throw new CancellationException();
   }
 
-  private static Map<String, List<KeptRow>> rowsLeft(RowStore store, Withdrawals list)
-      throws IOException {
-    String prefix = store.notes().getOrDefault(KeptSource.ID_PREFIX, "");
-    Predicate<String> isErased = id -> list.erases(prefix + id);
-    return "FHIR".equals(store.notes().get(KeptSource.FORMAT))
-        ? ErasedResources.rowsLeft(store, isErased)
-        : Maps.toMap(store.patientsEverListed(isErased), _ -> List.of());
+  static Map<String, List<KeptRow>> rowsLeft(RowStore store, Withdrawals list) throws IOException {
+    Predicate<String> isErased = KeptSource.erasedIn(store.notes(), list);
+    if (!"FHIR".equals(store.notes().get(KeptSource.FORMAT))) {
+      return Maps.toMap(store.patientsEverListed(isErased), _ -> List.of());
+    }
+    // A new count also drops the outdated rows, of which any may name an erased patient.
+    store.notes().put(KeptSource.ERASURES, Integer.toString(list.id().erased()));
+    return ErasedResources.rowsLeft(store, isErased);
   }
 
   /** Only the user who loaded a source can open its folder. */

@@ -16,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.halvern.client.SiteSource;
 import org.halvern.client.SiteSource.State;
+import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
 import org.halvern.formats.source.KeptRows;
@@ -25,6 +27,7 @@ import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Refusal;
 import org.halvern.model.Texts;
+import org.halvern.model.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /** A source's kept rows, set against what its sites have. One command at a time has it. */
@@ -36,6 +39,9 @@ final class KeptSource implements Closeable {
 
   /** What the site puts before each patient id, if they are its own. */
   static final String ID_PREFIX = "prefix of ids";
+
+  /** How many patients the network had erased when the rows last changed. */
+  static final String ERASURES = "erasures";
 
   private static final String DEAL = "deal";
   private static final String EMPTY_AT = "empty at ";
@@ -192,6 +198,32 @@ final class KeptSource implements Closeable {
 
   void noteIds(PatientIds choice, String site) {
     notes.put(ID_PREFIX, choice == PatientIds.LOCAL ? Texts.LOCAL_PREFIX + site + ":" : "");
+  }
+
+  /**
+   * Makes the kept rows name just those patients by stand-ins whom the load will name so. Between
+   * {@link #noteIds} and {@link #begin}.
+   *
+   * @param list fetched while this had the folder, and so no older than any purge's
+   */
+  Predicate<String> purge(Withdrawals list) throws IOException {
+    if (list.id().erased() == 0) {
+      return Terms.NOBODY;
+    }
+    String count = Integer.toString(list.id().erased());
+    folder.rewrite(
+        rows ->
+            count.equals(rows.notes().get(ERASURES))
+                ? Map.of()
+                : KeptRowsPurge.rowsLeft(rows, list));
+    notes.put(ERASURES, count);
+    return erasedIn(notes, list);
+  }
+
+  /** By the source's own ids of patients. */
+  static Predicate<String> erasedIn(Map<String, String> notes, Withdrawals list) {
+    String prefix = notes.getOrDefault(ID_PREFIX, "");
+    return id -> list.erases(prefix + id);
   }
 
   /** What the site is told. */

@@ -3,6 +3,7 @@ package org.halvern.cli.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
@@ -84,7 +85,7 @@ final class SourceOptions {
     return replace || insteadOf != null;
   }
 
-  Terms terms(int seed, KnownCorrections corrections) {
+  Terms terms(int seed, KnownCorrections corrections, Predicate<String> isErased) {
     boolean replacesLegacy = SourceNames.LEGACY.equals(insteadOf);
     return new Terms(
         seed,
@@ -92,7 +93,8 @@ final class SourceOptions {
         server,
         replacesLegacy || !corrections.isEmpty(),
         replacesLegacy,
-        corrections);
+        corrections,
+        isErased);
   }
 
   Mode mode() {

@@ -3,15 +3,17 @@ package org.halvern.cli.cases;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
 import org.halvern.cli.Run;
-import org.halvern.formats.kept.KeptRow;
-import org.halvern.formats.kept.RowStore;
-import org.halvern.formats.kept.SourceFolder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,114 @@ final class ErasedKeptRowsTest {
     run("unload", "--site", "a", "--source", source);
   }
 
+  @Test
+  void anErasedPatientsIdentifierStopsNoDelta() throws IOException {
+    load("mrn", patient("mrn-gone", 1, ""), patient("mrn-stays", 1, ""));
+    try {
+      run("withdraw", "--erase", "mrn-gone");
+      load("mrn", condition("c0", "'reference':'Patient/mrn-stays'"));
+      load(
+          "mrn",
+          condition("c1", "'identifier':{'system':'s','value':'mrn-gone'}"),
+          condition("c2", "'reference':'Patient/mrn-stays'"));
+      assertThat(members()).contains("mrn-stays").doesNotContain("mrn-gone");
+    } finally {
+      run("unload", "--site", "a", "--source", "mrn");
+    }
+  }
+
+  @Test
+  void anErasedPatientsAgeStopsNoDelta() throws IOException {
+    load(
+        "age",
+        "{'resourceType':'Patient','id':'age-gone','birthDate':'1950-01-01'}",
+        patient("age-stays", 1, ""));
+    try {
+      run("withdraw", "--erase", "age-gone");
+      load("age", condition("c0", "'reference':'Patient/age-stays'"));
+      load(
+          "age",
+          condition("c1", "'reference':'Patient/age-gone'")
+              .replace("'onsetDateTime':'2020-01-01'", "'onsetAge':{'value':50,'code':'a'}"),
+          condition("c2", "'reference':'Patient/age-stays'"));
+      assertThat(members()).contains("age-stays").doesNotContain("age-gone");
+    } finally {
+      run("unload", "--site", "a", "--source", "age");
+    }
+  }
+
+  @Test
+  void aLaterMergeBringsNothingOfAnErasedRecordBack() throws IOException {
+    load(
+        "chain",
+        patient("chain-old", 1, link("replaced-by", "chain-gone", true)),
+        patient("chain-gone", 1, ""),
+        patient("chain-third", 1, ""));
+    try {
+      run("withdraw", "--erase", "chain-gone");
+      load("chain", patient("chain-other", 1, ""));
+      String merge = patient("chain-gone", 2, link("replaced-by", "chain-third", true));
+      assertThat(run("load", "--site", "a", "--source", "chain", resources(merge)).out())
+          .contains("withdraw their surviving ids");
+      load(
+          "chain",
+          condition("c1", "'reference':'Patient/chain-old'"),
+          condition("c2", "'reference':'Patient/chain-gone'"));
+      assertThat(members()).doesNotContain("chain-");
+      load(
+          "chain",
+          patient("chain-third", 2, "").replace("'value':'chain-third'", "'value':'chain-gone'"),
+          condition("c3", "'identifier':{'system':'s','value':'chain-gone'}"));
+      assertThat(members()).doesNotContain("chain-");
+      load("chain", condition("c4", "'reference':'Patient/chain-third'"));
+      assertThat(members()).contains("chain-third");
+      assertThat(kept("chain")).doesNotContain("chain-gone");
+    } finally {
+      run("unload", "--site", "a", "--source", "chain");
+    }
+  }
+
+  @Test
+  void aMergedAwayIdGoesWithItsResources() throws IOException {
+    load(
+        "away",
+        patient("away-old", 1, link("replaced-by", "away-new", true)),
+        patient("away-new", 1, ""),
+        condition("c0", "'reference':'Patient/away-new'"),
+        condition("c1", "'reference':'Patient/away-old'"));
+    try {
+      run("withdraw", "--erase", "away-old");
+      load("away", patient("away-other", 1, ""));
+      assertThat(run("export", "--site", "a").out().lines())
+          .filteredOn(line -> line.contains(",away-new,SNOMED:"))
+          .hasSize(1);
+      assertThat(kept("away")).doesNotContain("away-old");
+    } finally {
+      run("unload", "--site", "a", "--source", "away");
+    }
+  }
+
+  @Test
+  void anOutdatedLinkKeepsNoErasedPseudonym() throws IOException {
+    String[] others =
+        IntStream.range(0, 9).mapToObj(n -> patient("stale" + n, 1, "")).toArray(String[]::new);
+    load(
+        "stale",
+        patient("stale-old", 1, link("replaced-by", "stale-gone", true)),
+        condition("c", "'reference':'Patient/stale0'"),
+        String.join("\n", others));
+    load("stale", patient("stale-old", 2, ""));
+    assertThat(kept("stale")).contains("stale-gone");
+    run("withdraw", "--erase", "stale-gone");
+    load("stale", patient("stale-other", 1, ""));
+    assertThat(kept("stale")).contains("stale-old").doesNotContain("stale-gone");
+    run("unload", "--site", "a", "--source", "stale");
+  }
+
+  private static String members() {
+    return run("query", "--members", "\"SNOMED:*\"").out();
+  }
+
   private static String patient(String id, int version, String link) {
     return ("{'resourceType':'Patient','id':'%s','meta':{'versionId':'%d'},"
             + "'identifier':[{'system':'s','value':'%1$s'}],'link':[%3$s]}")
@@ -172,28 +282,22 @@ final class ErasedKeptRowsTest {
     return export;
   }
 
-  /** The rows as text, and the lists of their owners as they lie on disk. */
+  /** Every byte of the source's files, and all that is compressed in them, outdated or not. */
   private static String kept(String source) throws IOException {
-    Path path = folder.resolve("cluster/sources/a").resolve(source);
     var text = new StringBuilder();
-    try (Stream<Path> files = Files.list(path)) {
-      List<Path> lists = files.filter(file -> file.toString().endsWith(".owners")).toList();
-      assertThat(lists).as("runs, of which an older one could have outdated rows").hasSize(1);
-      text.append(Files.readString(lists.getFirst(), ISO_8859_1));
-    }
-    try (var kept = SourceFolder.lock(path, () -> {});
-        RowStore store = kept.open(kept.newest(List.of()))) {
-      store.forEachOwner(
-          owner -> {
-            for (KeptRow row : store.rowsOf(owner)) {
-              synchronized (text) {
-                text.append(row.key())
-                    .append(row.refers())
-                    .append(new String(row.body(), ISO_8859_1));
-              }
-            }
-          });
-      kept.drop(store.change());
+    try (Stream<Path> files = Files.list(folder.resolve("cluster/sources/a").resolve(source))) {
+      for (Path file : files.filter(one -> !one.toString().endsWith(".saved")).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        text.append(new String(bytes, ISO_8859_1));
+        for (int at = 0; at < bytes.length; at++) {
+          try (var rows =
+              new InflaterInputStream(new ByteArrayInputStream(bytes, at, bytes.length))) {
+            text.append(new String(rows.readAllBytes(), ISO_8859_1));
+          } catch (ZipException | EOFException _) {
+            // No rows start here.
+          }
+        }
+      }
     }
     return text.toString();
   }

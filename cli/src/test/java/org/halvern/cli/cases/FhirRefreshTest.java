@@ -715,6 +715,37 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void aCorrectionGoesWithItsEventToAnErasedPatient() throws IOException {
+    load(
+            patient("gone", 1, ""),
+            patient("parted", 1, mergedInto("stays")),
+            patient("stays", 1, ""),
+            potassium("k1", 1, "joins", 7),
+            potassium("k2", 1, "parted", 5))
+        .succeeded();
+    for (String who : List.of("joins", "stays")) {
+      Event wrong = sites.only(who, POTASSIUM);
+      sites.write("a", corrected(wrong, wrong.time(), wrong.value() + 1));
+    }
+    sites.run("withdraw", "--erase", "gone", "parted").succeeded();
+    load(patient("stays", 2, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("joins 8.0");
+    load(patient("joins", 1, mergedInto("gone"))).succeeded();
+    assertThat(sites.with(POTASSIUM)).isEmpty();
+  }
+
+  @Test
+  void anErasedRecordsCorrectionGoesThoughTheNextLoadUndoesItsMerge() throws IOException {
+    load(patient("left", 1, mergedInto("new")), patient("new", 1, ""), potassium("k", 1, "left", 7))
+        .succeeded();
+    Event wrong = sites.only("new", POTASSIUM);
+    sites.write("a", corrected(wrong, wrong.time(), 8));
+    sites.run("withdraw", "--erase", "left").succeeded();
+    load(patient("left", 2, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).isEmpty();
+  }
+
+  @Test
   void aDateAloneMovesBackThoughItsPatientIsMergedMeanwhile() throws IOException {
     String inVisit = "'encounter':{'reference':'Encounter/v'}," + Fhir.loinc("2823-3");
     load(

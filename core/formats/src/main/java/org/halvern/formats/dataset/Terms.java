@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import java.util.function.Predicate;
 import org.halvern.formats.source.LoadOrder.Mode;
 
 /**
@@ -11,6 +12,7 @@ import org.halvern.formats.source.LoadOrder.Mode;
  * @param mayMeetFormerIds whether a site may hold events or corrections under the ids of release
  *     0.1
  * @param replacesLegacy whether it takes the place of what that release stored
+ * @param isErased by the data set's own id of a patient. The kept rows must be purged of just these
  */
 public record Terms(
     int seed,
@@ -18,12 +20,15 @@ public record Terms(
     String server,
     boolean mayMeetFormerIds,
     boolean replacesLegacy,
-    KnownCorrections corrections) {
+    KnownCorrections corrections,
+    Predicate<String> isErased) {
+  public static final Predicate<String> NOBODY = _ -> false;
+
   public static final Terms USUAL = new Terms(1, Mode.UNSAID, "", true);
 
   /** For sites of which nothing is known. */
   public Terms(int seed, Mode mode, String server, boolean mayMeetFormerIds) {
-    this(seed, mode, server, mayMeetFormerIds, false, KnownCorrections.NONE);
+    this(seed, mode, server, mayMeetFormerIds, false, KnownCorrections.NONE, NOBODY);
   }
 
   /** Whether a site may know a row by the id that release 0.2 or 0.3 gave it. */

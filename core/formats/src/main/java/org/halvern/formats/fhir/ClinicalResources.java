@@ -117,6 +117,12 @@ record ClinicalResources(References references, Notation notation) {
         .isMissingNode();
   }
 
+  /** The elements that may date a resource of this type, or one that it contains. */
+  static List<String> timesOf(String type) {
+    Kind kind = KINDS.get(type);
+    return kind == null ? List.of() : kind.times;
+  }
+
   private Dates dates(Kind kind, JsonNode resource, JsonNode container) {
     JsonNode time = first(resource, kind.times.toArray(String[]::new));
     When start = Elements.start(time, notation);

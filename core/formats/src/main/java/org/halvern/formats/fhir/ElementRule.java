@@ -20,7 +20,7 @@ record ElementRule(SerializedString name, Kind kind) {
     EXTENSION,
     /** Only its presence counts. */
     MODIFIER,
-    /** Dropped if it is a search, which may have any identifier or name. */
+    /** Dropped if it is a search, which may have any name, or a patient's that nothing follows. */
     URL,
     ANSWER,
     /** Words, which count only if they are a date. */
@@ -33,6 +33,18 @@ record ElementRule(SerializedString name, Kind kind) {
 
   /** The elements whose text is read as a result. Elsewhere it is prose. */
   private static final Set<String> WITH_TEXT = Set.of("valueCodeableConcept", "conclusionCode");
+
+  /** The other elements in which R4 lets the types that are kept name a patient. */
+  private static final Set<String> OF_PERSONS =
+      Set.of(
+          "actor",
+          "asserter",
+          "informationSource",
+          "performer",
+          "receiver",
+          "recorder",
+          "reportedReference",
+          "requester");
 
   /** FHIR has fewer names. */
   private static final int MAX_KNOWN = 1 << 13;
@@ -121,9 +133,20 @@ record ElementRule(SerializedString name, Kind kind) {
               : WITH_TEXT.contains(parent.name.getValue());
       case DISPLAY -> parent.is("class");
       case EXTENSION -> parent.is("_birthDate");
-      case URL -> !text(value).contains("?");
+      case URL -> !text(value).contains("?") && !namesPatientUnread(parent, holder, text(value));
       case WORDS -> Elements.isDate(value);
     };
+  }
+
+  /** An erasure finds a patient's id only where it is followed. */
+  private static boolean namesPatientUnread(ElementRule parent, JsonNode holder, String url) {
+    if (parent.kind != Kind.KEPT || url.startsWith("#")) {
+      return false;
+    }
+    return url.indexOf('/') >= 0
+        ? url.contains("Patient/")
+        : text(holder.path("type")).endsWith("Patient")
+            || OF_PERSONS.contains(parent.name.getValue());
   }
 
   /** Whether it is a result that is too long to be read as an answer, and may name anyone. */

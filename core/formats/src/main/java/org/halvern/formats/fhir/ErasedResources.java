@@ -1,11 +1,10 @@
 package org.halvern.formats.fhir;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,119 +13,171 @@ import org.halvern.formats.dataset.CarriedDischarges;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.Marks;
 import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.source.StandIn;
 
 /**
  * Finds the kept resources of erased patients. They may lie under a record that was merged into the
- * patient's, or under one of the patient's identifiers. What has to stay names them by a {@link
- * StandIn}.
+ * patient's, or under one of the patient's identifiers. Only their {@link Remains} stay, and {@link
+ * StandIns} name the patients.
  */
 public final class ErasedResources {
-  /** Without these, later resources of a merged record would pass for another patient's. */
-  private static final List<String> OF_A_MERGE =
-      List.of("resourceType", "id", "identifier", "link");
-
-  private static final List<String> NAMING_PATIENTS =
-      List.of("subject", "patient", "focus", "other");
-
   private final RowStore store;
-  private final Predicate<String> isErased;
+  private final StandIns standIns;
   private final Patients patients;
-  private final Set<String> merged;
+  private final Remains remains;
+
+  /** The names that are looked up by resources which stay. */
+  private final Set<String> used = new HashSet<>();
+
   private final Map<String, List<KeptRow>> rowsLeft = new HashMap<>();
 
-  private ErasedResources(RowStore store, Predicate<String> isErased, Patients patients) {
+  private boolean hasRenamed;
+
+  private ErasedResources(RowStore store, StandIns standIns, Patients patients) {
     this.store = store;
-    this.isErased = isErased.or(StandIn::isOne);
+    this.standIns = standIns;
     this.patients = patients;
-    merged = patients.merged();
+    remains = new Remains(patients);
   }
 
-  /** What stays of the rows of each owner who loses some. */
+  /** What stays of the rows of each owner whose rows change. */
   public static Map<String, List<KeptRow>> rowsLeft(RowStore store, Predicate<String> isErased)
       throws IOException {
-    var merges = new Marks();
-    merges.addReference(Ties.LINKS);
     var reach = new Reach(store);
-    store.ownersMarked(merges).forEach(reach::meet);
-    store.patientsEverListed(isErased).forEach(reach::meet);
-    var deletions = new Marks();
-    deletions.addReference(Ties.DELETED_PATIENT);
-    Set<String> owners = Sets.union(reach.owners(), store.ownersMarked(deletions));
+    marked(store, Ties.LINKS).forEach(reach::meet);
+    store.patientsEverListed(isErased.or(StandIn::isOne)).forEach(reach::meet);
+    Set<String> owners = marked(store, Ties.DELETED_PATIENT);
+    owners.addAll(reach.owners());
     try (var index = new JsonIndex()) {
       var patients = new Patients(store.notes().getOrDefault(KeptResources.SERVER, ""), index);
-      List<ObjectNode> linking = new ArrayList<>();
-      for (String owner : owners) {
-        for (KeptCopy copy : KeptCopy.among(store.rowsOf(owner))) {
-          if (copy.type().equals("Patient") && !copy.isDeletion()) {
-            patients.learn(copy.resource());
-            if (copy.names().contains(Ties.LINKS)) {
-              linking.add(copy.resource());
-            }
-          }
-        }
-      }
-      linking.forEach(patients::learnLinks);
-      var erased = new ErasedResources(store, isErased, patients);
-      for (String owner : owners) {
-        erased.sift(owner);
-      }
-      return erased.rowsLeft;
+      return new ErasedResources(store, new StandIns(isErased), patients).sift(owners);
     }
   }
 
-  private void sift(String owner) throws IOException {
-    boolean isOwnerErased = !RowStore.isShared(owner) && isErased.test(patients.survivor(owner));
+  private static Set<String> marked(RowStore store, String name) throws IOException {
+    var marks = new Marks();
+    marks.addReference(name);
+    return store.ownersMarked(marks);
+  }
+
+  private Map<String, List<KeptRow>> sift(Set<String> owners) throws IOException {
+    learnPatients(owners);
+    for (String owner : owners) {
+      for (KeptCopy copy : renamed(store.rowsOf(owner))) {
+        ObjectNode rest = remains.of(copy.resource(), _ -> false);
+        if (rest != null) {
+          copy.with(rest).names().stream().filter(Ties::isOfVisitOrReport).forEach(used::add);
+        }
+      }
+    }
+    for (String owner : owners) {
+      if (nameOf(owner).equals(owner)) {
+        siftNamed(owner);
+      }
+    }
+    for (String owner : owners) {
+      if (!nameOf(owner).equals(owner)) {
+        moveToStandIn(owner);
+      }
+    }
+    if (hasRenamed && patients.isAnyErasedMerged()) {
+      // The sites have its events under the record into which it was merged.
+      store.notes().put(KeptResources.SEND_ALL, "yes");
+    }
+    return rowsLeft;
+  }
+
+  private void learnPatients(Set<String> owners) throws IOException {
+    List<ObjectNode> linking = new ArrayList<>();
+    for (String owner : owners) {
+      for (KeptCopy kept : KeptCopy.among(store.rowsOf(owner))) {
+        if (kept.isStub() || !(kept.type().equals("Patient") || isOtherSubject(kept))) {
+          continue;
+        }
+        ObjectNode resource = renamed(kept).resource();
+        if (isOtherSubject(kept)) {
+          patients.learnOtherSubject(resource);
+        } else {
+          patients.learn(resource);
+          if (resource.has("link")) {
+            linking.add(resource);
+          }
+        }
+      }
+    }
+    linking.forEach(patients::learnLinks);
+  }
+
+  private static boolean isOtherSubject(KeptCopy copy) {
+    return Patients.OTHER_SUBJECTS.contains(copy.type());
+  }
+
+  private void siftNamed(String owner) throws IOException {
     List<KeptRow> before = store.rowsOf(owner);
-    List<KeptRow> after = new ArrayList<>();
-    for (KeptCopy copy : KeptCopy.among(before)) {
-      if (!isOwnerErased && !(RowStore.isShared(owner) && namesAnErased(copy.resource()))) {
-        after.add(withStandIns(copy).row());
-      } else if (copy.names().contains(Ties.LINKS)
-          || (copy.type().equals("Patient") && merged.contains(copy.row().key()))) {
-        after.add(withStandIns(copy.with(copy.resource().retain(OF_A_MERGE))).row());
-      } else if (copy.type().equals("Encounter")) {
+    // Rows are equal only if they come from one reading.
+    List<KeptRow> after = remainsOf(owner, before);
+    // An owner with no rows may have outdated ones on disk.
+    if (!after.equals(before) || (before.isEmpty() && isErased(owner) && store.everListed(owner))) {
+      rowsLeft.put(owner, after);
+    }
+  }
+
+  private void moveToStandIn(String owner) throws IOException {
+    if (store.everListed(owner)) {
+      List<KeptRow> moved = remainsOf(owner, store.rowsOf(owner));
+      Set<String> keys = new HashSet<>();
+      KeptCopy.among(moved).forEach(copy -> keys.add(copy.key()));
+      // It has rows already only if the network had lost its list of erasures for a while.
+      for (KeptCopy older : KeptCopy.among(remainsOf(nameOf(owner), store.rowsOf(nameOf(owner))))) {
+        if (older.key().isEmpty() || !keys.contains(older.key())) {
+          moved.add(older.row());
+        }
+      }
+      rowsLeft.put(nameOf(owner), moved);
+      rowsLeft.put(owner, List.of());
+    }
+  }
+
+  private List<KeptRow> remainsOf(String owner, List<KeptRow> rows) throws IOException {
+    List<KeptRow> left = new ArrayList<>();
+    for (KeptCopy copy : renamed(rows)) {
+      if (copy.isStub()) {
+        if (copy.isDeletion() || !isErased(owner)) {
+          left.add(copy.row());
+        }
+        continue;
+      }
+      ObjectNode rest = remains.of(copy.resource(), name -> used.contains(Ties.counterpart(name)));
+      if (rest != null) {
+        left.add(copy.with(rest).row());
+      }
+      if (copy.type().equals("Encounter") && (rest == null || rest.has(Remains.MARK))) {
         String discharge = CarriedDischarges.ownerOf(copy.type(), copy.row().key());
         if (!store.rowsOf(discharge).isEmpty()) {
           rowsLeft.put(discharge, List.of());
         }
       }
     }
-    if (isOwnerErased && isErased.test(owner) && !StandIn.isOne(owner) && !after.isEmpty()) {
-      rowsLeft.put(StandIn.of(owner), after);
-      after = List.of();
-    }
-    // An owner with no rows may have outdated ones on disk.
-    if (!after.equals(before) || (isOwnerErased && before.isEmpty() && store.everListed(owner))) {
-      rowsLeft.putIfAbsent(owner, after);
-    }
+    return left;
   }
 
-  private KeptCopy withStandIns(KeptCopy copy) {
-    ObjectNode resource = copy.resource();
-    for (String element : NAMING_PATIENTS) {
-      for (JsonNode value : resource.findValues(element)) {
-        for (JsonNode reference : value.findParents("reference")) {
-          FhirReference named = FhirReference.of(reference);
-          if (needsStandIn(named.id()) && !patients.resolve(named, resource).id().isEmpty()) {
-            ((ObjectNode) reference).put("reference", "Patient/" + StandIn.of(named.id()));
-          }
-        }
-      }
-    }
-    String id = copy.row().key();
-    if (!copy.type().equals("Patient") || !needsStandIn(id)) {
-      return copy.with(resource);
-    }
-    return (copy.isStub() ? copy : copy.with(resource.put("id", StandIn.of(id)))).underStandIn();
+  private boolean isErased(String owner) {
+    return StandIn.isOne(patients.survivor(nameOf(owner)));
   }
 
-  /** A record that was merged into a patient who stays is part of that patient's. */
-  private boolean needsStandIn(String id) {
-    return !StandIn.isOne(id) && isErased.test(id) && isErased.test(patients.survivor(id));
+  private String nameOf(String owner) {
+    return RowStore.isShared(owner) ? owner : standIns.nameOf(owner);
   }
 
-  private boolean namesAnErased(ObjectNode resource) {
-    String patient = patients.subjectOf(resource, resource).id();
-    return !patient.isEmpty() && isErased.test(patient);
+  private List<KeptCopy> renamed(List<KeptRow> rows) {
+    return KeptCopy.among(rows).stream().map(this::renamed).toList();
+  }
+
+  private KeptCopy renamed(KeptCopy kept) {
+    ObjectNode resource = kept.resource();
+    standIns.putInto(resource);
+    KeptCopy copy = kept.with(resource);
+    hasRenamed |= !copy.equals(kept);
+    return kept.type().equals("Patient") ? copy.under(standIns.nameOf(kept.row().key())) : copy;
   }
 }

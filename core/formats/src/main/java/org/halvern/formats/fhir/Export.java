@@ -12,7 +12,7 @@ import org.halvern.formats.TextInput;
 import org.halvern.model.Refusal;
 
 /** The files of one export, which are read several times over. */
-record Export(List<Path> files, Manifests manifests, Charset encoding) {
+record Export(List<Path> files, Manifests manifests, Charset encoding, StandIns standIns) {
   /**
    * Where a resource stands.
    *
@@ -47,7 +47,7 @@ record Export(List<Path> files, Manifests manifests, Charset encoding) {
         new Ndjson<>(
                 files.get(file),
                 wanted,
-                resource -> conversion.apply(resource, number),
+                resource -> conversion.apply(standIns.putInto(resource), number),
                 new Numbering<>(this, file, sink))
             .read(encoding);
       }

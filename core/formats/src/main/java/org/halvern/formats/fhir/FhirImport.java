@@ -84,7 +84,12 @@ public final class FhirImport {
 
   public static void read(FhirFiles files, Notation notation, Intake intake) throws IOException {
     var manifests = new Manifests(files.manifests(), notation.encoding());
-    var export = new Export(files.toRead(manifests), manifests, notation.encoding());
+    var export =
+        new Export(
+            files.toRead(manifests),
+            manifests,
+            notation.encoding(),
+            new StandIns(intake.terms().isErased()));
     try (var survey = new Survey();
         var index = new JsonIndex()) {
       survey.read(export);
@@ -322,6 +327,22 @@ public final class FhirImport {
   private void declare() {
     var declared = intake.declared();
     patients.declareMerges(declared);
+    // An erased record's corrections go too, even if this load has undone its merge.
+    kept.standIns().forEach(id -> declared.merged(id, patients.survivor(id)));
+    long heirs = patients.countHeirsOfErased();
+    if (heirs > 0) {
+      intake.warn(
+          ("Erased Patient records are merged into patients who are not erased (%d). The erased"
+                  + " records' resources stay out. If these are the same people, withdraw their surviving ids too.")
+              .formatted(heirs));
+    }
+    long parted = patients.countPartedFromErased();
+    if (parted > 0) {
+      intake.warn(
+          ("Some Patient records (%d) are no longer merged into an erased patient. What earlier"
+                  + " loads had of those records went with the erasure, and counts only if it is loaded again.")
+              .formatted(parted));
+    }
     typesIn(export, survey).stream()
         .filter(type -> Resources.holdsEvents(type) || References.KEPT.containsKey(type))
         .forEach(declared::table);

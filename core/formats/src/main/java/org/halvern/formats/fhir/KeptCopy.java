@@ -121,14 +121,8 @@ record KeptCopy(KeptRow row) {
     return new KeptCopy(new KeptRow(row.table(), row.key(), new Ties(content).all(), body));
   }
 
-  /** This Patient, or its deletion, under the key that an erasure gives it. */
-  KeptCopy underStandIn() {
-    return new KeptCopy(new KeptRow(row.table(), StandIn.of(row.key()), row.refers(), row.body()));
-  }
-
-  /** Itself under each key that an earlier version may be kept by. */
-  List<KeptCopy> underEachKey() {
-    return type().equals("Patient") ? List.of(this, underStandIn()) : List.of(this);
+  KeptCopy under(String id) {
+    return new KeptCopy(new KeptRow(row.table(), id, row.refers(), row.body()));
   }
 
   ObjectNode resource() {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.CarriedDischarges;
 import org.halvern.formats.dataset.Intake;
@@ -17,6 +18,7 @@ import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.StagedRow;
 import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.formats.source.StandIn;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class KeptResources implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 17;
   private static final String LOADS = "loads";
   static final String SERVER = "server";
+  static final String SEND_ALL = "sites are outdated";
   private static final String HISTORY = "resources of history";
   private static final String HAD_HISTORY = "read with history";
 
@@ -170,6 +173,9 @@ final class KeptResources implements AutoCloseable {
     String formerServer = ownServer();
     boolean addsToEarlier = addsToEarlier();
     finishStaging();
+    if (store.notes().remove(SEND_ALL) != null) {
+      store.sendAll();
+    }
     overlay.run();
     succession.stops().forEach(intake.declared()::stop);
     signs.found().forEach(intake.declared()::error);
@@ -203,6 +209,15 @@ final class KeptResources implements AutoCloseable {
   /** Whether the load may read any kept resource. */
   boolean hasAny() {
     return owners == null || !owners.isEmpty();
+  }
+
+  /** The erased records whose merges the load may have changed. */
+  List<String> standIns() {
+    return Stream.concat(
+            overlay.subjects().formerlyMerged().stream(),
+            owners == null ? Stream.empty() : owners.stream())
+        .filter(StandIn::isOne)
+        .toList();
   }
 
   boolean isOutdated(String type, String id) {

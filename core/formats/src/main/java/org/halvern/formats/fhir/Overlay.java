@@ -144,10 +144,8 @@ final class Overlay implements AutoCloseable {
       } else {
         noteNew(owner, sent);
         if (!sent.key().isEmpty()) {
-          for (KeptCopy keyed : sent.underEachKey()) {
-            newKeys.addKey(keyed.type(), keyed.row().key());
-            ownerOfNewKey.put(keyed.key(), number);
-          }
+          newKeys.addKey(sent.type(), sent.row().key());
+          ownerOfNewKey.put(sent.key(), number);
           mayHaveGone.add(sent.type(), succession.mayHaveGone(sent) ? 1 : 0);
         }
       }
@@ -243,9 +241,7 @@ final class Overlay implements AutoCloseable {
     for (String owner : byNewOwner.keySet()) {
       Map<String, KeptCopy> present = new HashMap<>();
       for (KeptCopy copy : KeptCopy.among(store.rowsOf(owner))) {
-        if (!StandIn.isOne(copy.row().key())) {
-          copy.underEachKey().forEach(keyed -> present.put(keyed.key(), copy));
-        }
+        present.put(copy.key(), copy);
       }
       for (Moved moved : byNewOwner.get(owner)) {
         KeptCopy kept = moved.kept;

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.StandIn;
 import org.halvern.formats.table.CellText;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class Patients {
   private final JsonIndex index;
   private final Map<String, String> successors = new HashMap<>();
   private final Map<String, String> claimants = new HashMap<>();
+  private final Set<String> cutDown = new HashSet<>();
   private final String ownServer;
 
   Patients(String ownServer, JsonIndex index) {
@@ -86,6 +88,14 @@ final class Patients {
         isDead(patient)
             || !Elements.first(patient, "deceasedBoolean", "deceasedDateTime").isMissingNode();
     index.put(List.of("Patient/" + id), BooleanNode.valueOf(tellsOfDeath));
+    if (patient.has(Remains.MARK)) {
+      cutDown.add(id);
+    }
+  }
+
+  /** For an index that {@link References} does not fill. */
+  void learnOtherSubject(JsonNode resource) throws IOException {
+    index.put(List.of(Elements.type(resource) + "/" + Elements.id(resource)), BooleanNode.TRUE);
   }
 
   /** After every patient has been learnt, since a link may name one by an identifier. */
@@ -123,41 +133,78 @@ final class Patients {
   }
 
   void declareMerges(Declared declared) {
-    for (String id : Sets.union(successors.keySet(), claimants.keySet())) {
-      if (!survivor(id).equals(id) && !StandIn.isOne(survivor(id))) {
+    for (String id : mergedRecords()) {
+      if (!survivor(id).equals(id) || StandIn.isOne(id)) {
         declared.merged(id, survivor(id));
       }
     }
   }
 
-  /** The records on either side of a merge. */
-  Set<String> merged() {
-    Set<String> ids = new HashSet<>();
-    for (Map<String, String> links : List.of(successors, claimants)) {
-      ids.addAll(links.keySet());
-      ids.addAll(links.values());
-    }
-    return ids;
+  /** The records that an erasure cut down, and whose events would now count. */
+  long countPartedFromErased() {
+    return cutDown.stream().filter(id -> !StandIn.isOne(survivor(id))).count();
   }
 
-  /** The record into which this one was merged, however many times over; or else itself. */
+  boolean isAnyErasedMerged() {
+    return mergedRecords().stream().anyMatch(StandIn::isOne);
+  }
+
+  /** The patients who stay, though an erased record was merged into theirs. */
+  long countHeirsOfErased() {
+    return mergedRecords().stream()
+        .filter(StandIn::isOne)
+        .map(this::lastRecord)
+        .filter(id -> !StandIn.isOne(survivor(id)))
+        .distinct()
+        .count();
+  }
+
+  /**
+   * The record that has this one's events. No merge carries them past an erased record, so it does
+   * not matter whether the merge or the erasure came first.
+   */
   String survivor(String id) {
     if (successor(id) == null) {
       return id;
     }
+    List<String> chain = chainFrom(id);
+    return chain.stream().filter(StandIn::isOne).findFirst().orElse(chain.getLast());
+  }
+
+  /** By the merges alone, whoever is erased. */
+  boolean areOnePerson(Subject one, Subject other) {
+    return lastRecord(one.id).equals(lastRecord(other.id)) && one.problem.equals(other.problem);
+  }
+
+  private String lastRecord(String id) {
+    return chainFrom(id).getLast();
+  }
+
+  /** The record, and those into which it was merged in turn. A circle ends at its least id. */
+  private List<String> chainFrom(String id) {
     List<String> chain = new ArrayList<>();
     for (String next = id; next != null; next = successor(next)) {
       if (chain.contains(next)) {
-        return Collections.min(chain.subList(chain.indexOf(next), chain.size()));
+        chain.add(Collections.min(chain.subList(chain.indexOf(next), chain.size())));
+        break;
       }
       chain.add(next);
     }
-    return chain.getLast();
+    return chain;
+  }
+
+  private Set<String> mergedRecords() {
+    return Sets.union(successors.keySet(), claimants.keySet());
   }
 
   /** A record's own link goes before another's claim to replace it. */
   private @Nullable String successor(String id) {
     return successors.getOrDefault(id, claimants.get(id));
+  }
+
+  /** Whether the record is at hand, and no erasure has taken its birth. */
+  boolean hasWhole(String id) {
+    return isInExport(id) && !cutDown.contains(id);
   }
 
   boolean isInExport(String id) {
@@ -178,6 +225,29 @@ final class Patients {
    */
   Subject subjectOf(JsonNode resource, JsonNode container) {
     return resolve(FhirReference.of(subjectElement(resource)), container);
+  }
+
+  /** Of a Patient, or of a resource that is or contains history. */
+  Subject ownSubjectOf(JsonNode resource) {
+    if (Elements.type(resource).equals("Patient")) {
+      String id = Elements.id(resource);
+      return CellText.meansNothing(id) ? new Subject("", "it has no id", false) : ofRecord(id);
+    }
+    return subjectOf(
+        subjectElement(resource).isMissingNode()
+            ? Resources.partsOf(resource).getFirst()
+            : resource,
+        resource);
+  }
+
+  /**
+   * @param own that of the container, which may be the part itself
+   */
+  Subject subjectOfPart(JsonNode part, JsonNode container, Subject own) {
+    FhirReference named = FhirReference.of(subjectElement(part));
+    return named.isAbsent() || named.id().equals("#") || part.equals(container)
+        ? own
+        : resolve(named, container);
   }
 
   Subject resolve(FhirReference subject, JsonNode container) {
@@ -217,18 +287,24 @@ final class Patients {
     List<String> records =
         tokens
             .map(this::idsOf)
-            .filter(ids -> survivorsOf(ids).size() == 1)
+            .filter(ids -> lastRecordsOf(ids).size() == 1)
             .flatMap(List::stream)
             .distinct()
             .toList();
-    List<String> found = survivorsOf(records);
-    return found.size() == 1
-        ? ofRecord(records.size() == 1 ? records.getFirst() : found.getFirst())
-        : new Subject("", "no one Patient of the export has the identifier that it names", true);
+    List<String> found = lastRecordsOf(records);
+    if (found.size() != 1) {
+      return new Subject("", "no one Patient of the export has the identifier that it names", true);
+    }
+    // A merge often copies identifiers, which must not bring an erased record's resources back.
+    return ofRecord(
+        records.stream()
+            .filter(id -> records.size() == 1 || StandIn.isOne(survivor(id)))
+            .reduce(FIRST)
+            .orElse(found.getFirst()));
   }
 
-  private List<String> survivorsOf(List<String> ids) {
-    return ids.stream().map(this::survivor).distinct().toList();
+  private List<String> lastRecordsOf(List<String> ids) {
+    return ids.stream().map(this::lastRecord).distinct().toList();
   }
 
   private List<String> idsOf(String token) {

@@ -13,12 +13,14 @@ import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Patients.Subject;
 import org.halvern.formats.source.Records;
-import org.halvern.formats.table.CellText;
+import org.halvern.formats.source.StandIn;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
 
 /** Says what each FHIR R4 resource becomes, with those that it contains. For many threads. */
 final class Resources {
+  private static final String ERASED = "its patient was erased";
+
   /** These hold no event, and narratives and attachments can be huge. */
   private static final Set<String> UNUSED =
       Set.of("text", "participant", "content", "presentedForm", "photo", "note", "extension");
@@ -112,14 +114,7 @@ final class Resources {
       return new Converted(
           List.of(Entry.skipped("no events are taken from the type " + type)), false, "");
     }
-    Subject subject =
-        type.equals("Patient")
-            ? CellText.meansNothing(id)
-                ? new Subject("", "it has no id", false)
-                : patients.ofRecord(id)
-            : patients.subjectOf(
-                Patients.subjectElement(resource).isMissingNode() ? parts.getFirst() : resource,
-                resource);
+    Subject subject = patients.ownSubjectOf(resource);
     String whyVoid = Standing.whyVoid(resource);
     if (subject.isUnknown() && whyVoid.isEmpty()) {
       return new Converted(List.of(Entry.skipped(subject.problem())), true, "Patient");
@@ -129,16 +124,17 @@ final class Resources {
       entry.skip(whyVoid);
       return new Converted(List.of(entry), true, "");
     } else if (references.lacksMedicationOf(resource, resource)
+        && !StandIn.isOne(subject.id())
         && Standing.of(type, resource).whyNoEvent().isEmpty()) {
       Entry skipped = Entry.skipped("its Medication is not in the export");
       return new Converted(List.of(skipped), true, "Medication");
     }
-    if (type.equals("Patient")) {
+    if (type.equals("Patient") && !resource.has(Remains.MARK)) {
       addPatient(resource, exportTime, entry);
     }
     boolean lacksBirth =
         ClinicalResources.statesAge(resource)
-            && !patients.isInExport(subject.id())
+            && !patients.hasWhole(subject.id())
             && !StandIn.isOne(subject.id());
     return new Converted(
         addParts(parts, resource, subject, entry), true, lacksBirth ? "Patient" : "");
@@ -146,7 +142,9 @@ final class Resources {
 
   /** The id of the Encounter that an inpatient one is part of, or empty. */
   String stayOf(JsonNode resource) {
-    return Elements.type(resource).equals("Encounter") && encounters.isClassedInpatient(resource)
+    return Elements.type(resource).equals("Encounter")
+            && encounters.isClassedInpatient(resource)
+            && !StandIn.isOne(patients.ownSubjectOf(resource).id())
         ? references.encounterId(References.visitReference(resource), resource)
         : "";
   }
@@ -155,7 +153,7 @@ final class Resources {
     String type = Elements.type(resource);
     var entry = new Entry(type, key, subject.id(), subject.problem());
     if (StandIn.isOne(subject.id())) {
-      entry.skip("its patient was erased");
+      entry.skip(ERASED);
     }
     String written =
         type.equals("Patient") ? key : FhirReference.of(Patients.subjectElement(resource)).id();
@@ -177,16 +175,15 @@ final class Resources {
   private List<Entry> addParts(
       List<JsonNode> parts, JsonNode container, Subject subject, Entry entry) {
     List<Entry> entries = new ArrayList<>(List.of(entry));
-    String whyNone = "";
-    boolean gaveFacts = Elements.type(container).equals("Patient");
+    boolean isCut = container.has(Remains.MARK);
+    String whyNone = isCut ? ERASED : "";
+    boolean gaveFacts = Elements.type(container).equals("Patient") && !isCut;
     for (JsonNode part : parts) {
       Standing standing = Standing.of(Elements.type(part), part);
-      FhirReference named = FhirReference.of(Patients.subjectElement(part));
-      Subject own =
-          named.isAbsent() || named.id().equals("#") || part.equals(container)
-              ? subject
-              : patients.resolve(named, container);
-      if (!standing.whyNoEvent().isEmpty()) {
+      Subject own = patients.subjectOfPart(part, container, subject);
+      if (part.has(Remains.MARK) || StandIn.isOne(own.id())) {
+        whyNone = whyNone.isEmpty() ? ERASED : whyNone;
+      } else if (!standing.whyNoEvent().isEmpty()) {
         whyNone = whyNone.isEmpty() ? standing.whyNoEvent() : whyNone;
       } else if (own.isSameAs(subject)) {
         add(part, container, standing, own, entry);
@@ -221,7 +218,8 @@ final class Resources {
     String type = focus.isContained() ? Elements.type(focus.within(container)) : focus.type();
     return type.equals("RelatedPerson")
         || type.equals("FamilyMemberHistory")
-        || (type.equals("Patient") && !patients.resolve(focus, container).isSameAs(subject));
+        || (type.equals("Patient")
+            && !patients.areOnePerson(patients.resolve(focus, container), subject));
   }
 
   private void addPatient(JsonNode patient, JsonNode exportTime, Entry entry) {

@@ -50,13 +50,17 @@ final class Subjects {
     }
   }
 
+  Set<String> formerlyMerged() {
+    return formerlyMerged;
+  }
+
   void requireOneServer(Patients patients) {
     for (Twins twins : doubtful.values()) {
       Subject before = subjectOf(twins.kept, patients);
       Subject now = subjectOf(twins.sent, patients);
       if (!before.id().isEmpty()
           && !now.id().isEmpty()
-          && !before.id().equals(now.id())
+          && !patients.areOnePerson(before, now)
           && !formerlyMerged.contains(now.named())) {
         throw refusal(twins.sent);
       }

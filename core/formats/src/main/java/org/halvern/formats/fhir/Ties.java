@@ -7,6 +7,7 @@ import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.ListedPatient;
+import org.halvern.formats.source.StandIn;
 import org.halvern.formats.table.CellText;
 
 /**
@@ -21,7 +22,7 @@ final class Ties {
   private static final String LISTED = "listed ";
   private static final String HELPER = RowStore.shared("helper ");
 
-  /** Offered by a Patient that tells of a merge, so that an erasure can find all of those. */
+  /** Offered by what tells of a merge or names a second patient, so that an erasure finds it. */
   static final String LINKS = OFFERED + "merge";
 
   /** Offered by a Patient's deletion, likewise. */
@@ -99,6 +100,23 @@ final class Ties {
     return OFFERED + RECORD + patient;
   }
 
+  static String offeredBy(String type, JsonNode identifier) {
+    return OFFERED + FhirReference.keyOf(type, identifier);
+  }
+
+  static String offeredByDiagnosis(JsonNode diagnosis) {
+    return OFFERED + LISTED + References.keyOfDiagnosis(diagnosis);
+  }
+
+  static String offeredByResult(JsonNode result) {
+    return OFFERED + LISTED + FhirReference.of(result).key("Observation");
+  }
+
+  /** Whether it is a used name that an Encounter or a report may offer. */
+  static boolean isOfVisitOrReport(String name) {
+    return name.startsWith(USED + LISTED) || name.startsWith(USED + "Encounter?");
+  }
+
   /** The patient whom a used name gives by id, or empty. */
   static String patientIn(String name) {
     return name.startsWith(USED + RECORD) ? name.substring(USED.length() + RECORD.length()) : "";
@@ -114,15 +132,15 @@ final class Ties {
       add(OFFERED, type + "/" + id);
     }
     if (References.isFoundByIdentifier(type)) {
-      resource.path("identifier").forEach(one -> add(OFFERED, FhirReference.keyOf(type, one)));
+      resource.path("identifier").forEach(one -> names.add(offeredBy(type, one)));
     }
     if (type.equals("Encounter")) {
       for (JsonNode diagnosis : resource.path("diagnosis")) {
-        add(OFFERED, LISTED + References.keyOfDiagnosis(diagnosis));
+        names.add(offeredByDiagnosis(diagnosis));
       }
     } else if (type.equals("DiagnosticReport")) {
       for (JsonNode result : resource.path("result")) {
-        add(OFFERED, LISTED + FhirReference.of(result).key("Observation"));
+        names.add(offeredByResult(result));
       }
     }
   }
@@ -176,6 +194,7 @@ final class Ties {
         owner = id;
       } else if (!owner.equals(id)) {
         add(USED, RECORD + id);
+        names.add(LINKS);
       }
       if (patient.type().isEmpty()) {
         Patients.OTHER_SUBJECTS.forEach(type -> add(USED, patient.key(type)));

@@ -37,6 +37,7 @@ record Trimmed(
   private static final String ZONE = "(zone)";
   private static final String DATE_ORDER = "(dates)";
   private static final String DECIMAL_MARK = "(decimals)";
+  static final List<String> NOTATION = List.of(ZONE, DATE_ORDER, DECIMAL_MARK);
   private static final JsonFactory JSON = new ObjectMapper().getFactory();
 
   private static final ThreadLocal<ByteArrayBuilder> BUFFER =
@@ -123,11 +124,17 @@ record Trimmed(
           out.writeEndObject();
         }
         out.writeEndArray();
-      } else if (name.equals("resourceType") || Resources.reads(type, name)) {
+      } else if (isKept(type, name)) {
         writeElement(
             ElementRule.of(""), ElementRule.of(type, name), resource, element.getValue(), out);
       }
     }
+  }
+
+  private static boolean isKept(String type, String element) {
+    // Nothing reads a Device's patient, and an erasure would not find it.
+    boolean isStrayPatient = element.equals("patient") && References.KEPT.containsKey(type);
+    return !isStrayPatient && (element.equals("resourceType") || Resources.reads(type, element));
   }
 
   private static void writeIdentifiers(JsonNode identifiers, JsonGenerator out) throws IOException {

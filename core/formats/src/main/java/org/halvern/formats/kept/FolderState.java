@@ -31,7 +31,7 @@ record FolderState(
    */
   record Run(long id, long ownerBytes, long rowBytes, long deadBytes) {}
 
-  FolderState withOnly(Run run) {
-    return new FolderState(version, id, number, earlier, List.of(run), tables, notes);
+  FolderState withOnly(Run run, Map<String, String> newNotes) {
+    return new FolderState(version, id, number, earlier, List.of(run), tables, newNotes);
   }
 }

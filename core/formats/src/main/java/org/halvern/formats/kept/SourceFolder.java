@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.halvern.model.Draft;
 import org.halvern.model.Fsync;
@@ -175,7 +176,7 @@ public final class SourceFolder implements Closeable {
     write(state, file(id, PROPOSED));
   }
 
-  /** Says what is to stay of some owners' rows. */
+  /** Says what is to stay of some owners' rows. Changing a note also drops all outdated rows. */
   public interface Edit {
     Map<String, List<KeptRow>> of(RowStore store) throws IOException;
   }
@@ -186,8 +187,9 @@ public final class SourceFolder implements Closeable {
     for (var saved : Map.copyOf(states).entrySet()) {
       try (RowStore store = open(saved.getValue().id())) {
         Map<String, List<KeptRow>> changed = edit.of(store);
-        if (!changed.isEmpty()) {
-          write(saved.getValue().withOnly(store.copyWith(changed)), saved.getKey());
+        if (!changed.isEmpty() || !store.notes().equals(saved.getValue().notes())) {
+          FolderState.Run run = store.copyWith(changed);
+          write(saved.getValue().withOnly(run, new TreeMap<>(store.notes())), saved.getKey());
         }
       }
     }

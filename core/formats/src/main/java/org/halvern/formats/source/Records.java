@@ -10,7 +10,7 @@ import org.halvern.model.Event;
  */
 public final class Records {
   public static final String TAG = "record";
-  private static final int DIGEST_CHARS = 12;
+  static final int DIGEST_CHARS = 12;
 
   private Records() {}
 
@@ -20,7 +20,9 @@ public final class Records {
   }
 
   public static String digest(String patientId) {
-    return RowIds.digits(RowIds.hash(patientId), DIGEST_CHARS);
+    return StandIn.isOne(patientId)
+        ? StandIn.recordIn(patientId)
+        : RowIds.digits(RowIds.hash(patientId), DIGEST_CHARS);
   }
 
   /**

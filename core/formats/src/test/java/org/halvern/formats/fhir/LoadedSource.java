@@ -8,13 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.Intake;
+import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.kept.KeptRow;
 import org.halvern.formats.kept.RowStore;
@@ -32,6 +37,8 @@ final class LoadedSource {
   private List<String> errors = List.of();
   private String manifest = "";
   private long change;
+  private Predicate<String> isErased = Terms.NOBODY;
+  private Map<String, String> successors = Map.of();
 
   LoadedSource(Path parent) throws IOException {
     root = Files.createTempDirectory(parent, "source");
@@ -72,8 +79,8 @@ final class LoadedSource {
       if (mode == Mode.REPLACE) {
         rows.sendAll();
       }
-      var intake =
-          new Intake(List.of(List.of(site)), new Terms(1, mode, "", false), rows, () -> {});
+      var terms = new Terms(1, mode, "", false, false, KnownCorrections.NONE, isErased);
+      var intake = new Intake(List.of(List.of(site)), terms, rows, () -> {});
       DataSet.inFolder(export, null).read(notation, intake);
       assertThat(sent).allMatch(event -> rows.sendsAll() || listed.contains(event.patient()));
       events.removeIf(event -> rows.sendsAll() || listed.contains(event.patient()));
@@ -81,9 +88,38 @@ final class LoadedSource {
       rows.save(intake.declared().tables());
       change = rows.change();
       folder.confirm(change);
+      successors = intake.declared().successors();
       errors = intake.declared().errors();
       return intake.declared().stops();
     }
+  }
+
+  /** As the sites and the command do. Later loads know of these patients. */
+  LoadedSource erase(Set<String> patients) throws IOException {
+    isErased = Set.copyOf(patients)::contains;
+    events.removeIf(event -> isErased.test(event.patient()));
+    try (SourceFolder folder = SourceFolder.lock(root.resolve("kept"), () -> {})) {
+      folder.rewrite(rows -> ErasedResources.rowsLeft(rows, isErased));
+    }
+    return this;
+  }
+
+  /** The merges that the last load told the site of. */
+  Map<String, String> successors() {
+    return successors;
+  }
+
+  /** By type and id. */
+  Map<String, KeptCopy> keptCopies() throws IOException {
+    Map<String, KeptCopy> copies = new ConcurrentHashMap<>();
+    try (SourceFolder folder = SourceFolder.lock(root.resolve("kept"), () -> {});
+        RowStore rows = folder.open(change)) {
+      rows.forEachOwner(
+          owner ->
+              KeptCopy.among(rows.rowsOf(owner))
+                  .forEach(copy -> assertThat(copies.put(copy.key(), copy)).isNull()));
+    }
+    return copies;
   }
 
   List<Event> events() {

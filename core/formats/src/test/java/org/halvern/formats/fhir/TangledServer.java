@@ -34,17 +34,43 @@ final class TangledServer {
           "CarePlan");
 
   private final Random random;
+  private final String patients;
+  private final boolean mergesOften;
   private final Map<String, String> live = new TreeMap<>();
   private final Map<String, String> changed = new TreeMap<>();
   private int version = 1;
+  private int codes;
 
   TangledServer(Random random) {
+    this(random, "n", false);
+  }
+
+  /**
+   * @param patients how their ids start. Those of other types start with n
+   * @param mergesOften also makes them fewer, and lets reports contain results
+   */
+  TangledServer(Random random, String patients, boolean mergesOften) {
     this.random = random;
+    this.patients = patients;
+    this.mergesOften = mergesOften;
+  }
+
+  /** By type and id. No delta tells of changes to this. */
+  Map<String, String> live() {
+    return live;
+  }
+
+  /** The next delta has this resource, though it has not changed. */
+  void sendAgain(String key) {
+    changed.put(key, live.get(key));
   }
 
   void change(int times) {
     for (int left = times; left > 0; left--) {
-      String type = TYPES.get(random.nextInt(TYPES.size()));
+      String type =
+          mergesOften && random.nextInt(5) == 0
+              ? "Patient"
+              : TYPES.get(random.nextInt(TYPES.size()));
       String id = idOf(type);
       String key = type + "/" + id;
       if (random.nextInt(5) == 0) {
@@ -90,10 +116,7 @@ final class TangledServer {
               + maybe(() -> ",'birthDate':'195%d-01-01'".formatted(random.nextInt(3)))
               + any("", "", ",'deceasedBoolean':true", ",'deceasedDateTime':'2021-03-04'")
               + ",'gender':'female'"
-              + rarely(
-                  () ->
-                      ",'link':[{'type':'%s','other':%s}]"
-                          .formatted(any("replaces", "replaced-by", "seealso"), to("Patient")));
+              + (mergesOften ? maybe(this::link) : rarely(this::link));
       case "Encounter" ->
           subject()
               + identifier(type)
@@ -110,13 +133,15 @@ final class TangledServer {
               + any("", ",'onsetAge':{'value':40,'code':'a'}", ",'onsetDateTime':'" + time() + "'");
       case "Observation" ->
           result()
+              + (mergesOften ? rarely(() -> ",'performer':[" + to("Patient") + "]") : "")
               + rarely(() -> ",'focus':[" + to("Patient") + "]")
               + rarely(() -> ",'status':'entered-in-error'");
       case "DiagnosticReport" ->
           (random.nextInt(5) == 0 ? "" : subject())
               + code()
               + ",'%s':'%s'".formatted(any("issued", "effectiveDateTime"), time())
-              + ",'result':[%s,%s]".formatted(to("Observation"), to("Observation"));
+              + ",'result':[%s,%s]".formatted(to("Observation"), to("Observation"))
+              + (mergesOften ? rarely(this::contained) : "");
       case "MedicationRequest" ->
           subject()
               + ",'authoredOn':'%s','medicationReference':%s".formatted(time(), to("Medication"));
@@ -131,12 +156,19 @@ final class TangledServer {
           identifier(type)
               + ",'type':[{'coding':[{'code':'%s'}]}]".formatted(any("ICU", "WARD"))
               + maybe(() -> ",'partOf':" + to("Location"));
-      case "CarePlan" ->
-          maybe(this::subject)
-              + maybe(
-                  () -> ",'contained':[{'resourceType':'Observation','id':'in'" + result() + "}]");
+      case "CarePlan" -> maybe(this::subject) + maybe(this::contained);
+      case "Device" -> identifier(type) + (mergesOften ? ",'patient':" + to("Patient") : "");
       default -> identifier(type);
     };
+  }
+
+  private String link() {
+    return ",'link':[{'type':'%s','other':%s}]"
+        .formatted(any("replaces", "replaced-by", "seealso"), to("Patient"));
+  }
+
+  private String contained() {
+    return ",'contained':[{'resourceType':'Observation','id':'in'" + result() + "}]";
   }
 
   private String result() {
@@ -165,13 +197,15 @@ final class TangledServer {
   }
 
   /** There are more patients than others, so that a delta leaves most alone. */
-  private String idOf(String type) {
-    return "n" + random.nextInt(type.equals("Patient") ? 2 * OF_EACH : OF_EACH);
+  String idOf(String type) {
+    return type.equals("Patient")
+        ? patients + random.nextInt(mergesOften ? OF_EACH : 2 * OF_EACH)
+        : "n" + random.nextInt(OF_EACH);
   }
 
   private String code() {
     return ",'code':{'coding':[{'system':'http://snomed.info/sct','code':'%d'}]}"
-        .formatted(1 + random.nextInt(1000));
+        .formatted(mergesOften ? 1_000_000 + ++codes : 1 + random.nextInt(1000));
   }
 
   private String time() {

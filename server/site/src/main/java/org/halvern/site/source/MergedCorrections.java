@@ -13,6 +13,7 @@ import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.Records;
+import org.halvern.formats.source.StandIn;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
@@ -97,6 +98,10 @@ final class MergedCorrections {
                 : records.get(row.original.record());
         if (record != null && !corrections.wasMet(id) && (row.isKnown || seemsOwn(id, finder))) {
           String successor = request.successorOf(request.patient(record));
+          if (successor != null && StandIn.isOne(request.idOf(successor))) {
+            erase(row);
+            continue;
+          }
           Original filed = row.original.ofRecord(successor == null ? "" : Records.digest(record));
           move(
               row.correction,
@@ -105,6 +110,13 @@ final class MergedCorrections {
               corrections);
         }
       }
+    }
+  }
+
+  /** Its event is now an erased patient's, unless the correction has changed the patient. */
+  private void erase(Corrected row) {
+    if (row.original.patient().equals(Original.patientOf(row.correction))) {
+      corrections.revise(row.correction, event -> Event.retraction(event.id(), event.revision()));
     }
   }
 
@@ -132,7 +144,7 @@ final class MergedCorrections {
     return new Event(
         event.id(),
         event.revision() + 1,
-        false,
+        event.deleted(),
         event.patient(),
         event.code(),
         event.time(),

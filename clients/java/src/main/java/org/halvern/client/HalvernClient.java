@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.halvern.formats.EventStream;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class HalvernClient implements AutoCloseable {
   /** How long a write, load or export is retried by default: longer than any election. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+  private static final Duration WAIT_FOR_TURN = Duration.ofHours(1);
 
   private static final String EVENT_STREAM = EventStream.MEDIA_TYPE;
 
@@ -225,7 +228,7 @@ public final class HalvernClient implements AutoCloseable {
    * saved and that exception is thrown here.
    */
   public Loaded load(String site, BodyWriter events) {
-    JsonNode reply = calls.upload(replicas(site), "/v1/loads", EVENT_STREAM, events);
+    JsonNode reply = uploadToSite(site, "/v1/loads", EVENT_STREAM, events);
     return new Loaded(
         reply.required("version").asLong(),
         reply.required("events").asLong(),
@@ -285,9 +288,22 @@ public final class HalvernClient implements AutoCloseable {
     return calls.call(ledger, method, path, body);
   }
 
-  /** Posts a body of any size to a site. */
+  /**
+   * Posts a body of any size to a site. Replicas that are busy with other loads have not failed, so
+   * it waits up to an hour for its turn, whatever the retry time.
+   */
   public JsonNode uploadToSite(String site, String path, String contentType, BodyWriter body) {
-    return calls.upload(replicas(site), path, contentType, body);
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return calls.upload(replicas(site), path, contentType, body);
+      } catch (Refusal refusal) {
+        if (refusal.code() != ErrorCode.OVERLOADED
+            || System.nanoTime() - startNanos > WAIT_FOR_TURN.toNanos()) {
+          throw refusal;
+        }
+      }
+    }
   }
 
   /** Posts a body of any size to a gateway. */

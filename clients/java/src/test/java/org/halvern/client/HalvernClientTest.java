@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -488,6 +489,27 @@ class HalvernClientTest {
                 }
               });
       assertThat(loaded.events()).isEqualTo(50_000_000);
+    }
+  }
+
+  @Test
+  void aLoadOutlastsItsRetryTimeOnlyWhileTheSiteIsBusy() throws IOException {
+    var codes = new ConcurrentLinkedQueue<>(List.of("overloaded", "overloaded"));
+    HttpHandler busy =
+        exchange -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          if (codes.isEmpty()) {
+            reply(exchange, 200, "{\"version\":2,\"events\":1,\"stored\":1}");
+          } else {
+            reply(exchange, 503, "{\"error\":\"no\",\"code\":\"" + codes.remove() + "\"}");
+          }
+        };
+    var site = new Endpoints(List.of(), List.of(), Map.of("a", List.of(node(busy))));
+    try (var client = new HalvernClient(site, "token", null, Duration.ZERO)) {
+      assertThat(client.load("a", out -> out.write(1)).version()).isEqualTo(2);
+      codes.addAll(List.of("overloaded", "no_ledger"));
+      assertThatThrownBy(() -> client.load("a", out -> out.write(1))).isInstanceOf(Refusal.class);
+      assertThat(codes).isEmpty();
     }
   }
 

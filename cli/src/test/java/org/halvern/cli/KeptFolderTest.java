@@ -95,6 +95,9 @@ class KeptFolderTest {
     expected.removeAll(Set.of("p1", "p3", "p5")); // revised, retracted, and moved to p6
     expected.add("p6");
     assertThat(members()).isEqualTo(expected);
+    assertThat(cluster.run("status", "--json").out().contains("An earlier release loaded"))
+        .as("whether it has data sets to load again")
+        .isEqualTo(archive.endsWith("0.3.0.zip"));
     assertThat(cluster.run("snapshots show").succeeded().out()).contains(old);
     assertThat(cluster.run("token list").succeeded().out()).contains("ada");
     assertThat(cluster.run("audit").succeeded().out()).contains("create-token");

@@ -47,6 +47,28 @@ class VisitsOfEarlierReleasesTest {
     assertThat(inTheVisitOfA("B")).doesNotContain("r1");
   }
 
+  @Test
+  void answersSayThatTheyMayBeShortUntilEveryDataSetIsLoadedAgain() throws IOException {
+    KeptFolder.start(cluster, VisitsOfEarlierReleasesTest.class, "0.3.0-visits.zip");
+    String warning = "Data sets at site a were loaded by an earlier release";
+    assertThat(ask("B").get("notes").toString()).contains(warning);
+    KeptFolder.reload(cluster, "clinic").succeeded();
+    KeptFolder.reload(cluster, "moved", "--yes").succeeded();
+    JsonNode halfway = ask("B");
+    assertThat(halfway.get("notes").toString()).contains(warning);
+    assertThat(cluster.run("status", "--json").succeeded().json().get("notes").toString())
+        .contains(": split at site a, wards at site a.");
+
+    KeptFolder.reload(cluster, "wards").succeeded();
+    KeptFolder.reload(cluster, "split").succeeded();
+    cluster.run("down").succeeded();
+    cluster.run("up").succeeded();
+    assertThat(ask("B").get("notes")).isEmpty();
+    assertThat(cluster.run("status", "--json").succeeded().json().get("notes")).isEmpty();
+    assertThat(ask("B", "--snapshot", halfway.at("/snapshot/id").asText()).get("notes").toString())
+        .contains(warning);
+  }
+
   /** That release kept no two visits apart. */
   @Test
   void aCorrectionGoesWithAVisitThatIsPartedOnlyNow() throws IOException {

@@ -79,6 +79,13 @@ public record ClusterHealth(List<NodeReport> reports) {
               .formatted(
                   apart.size() == 1 ? "site" : "each of the sites", String.join(", ", apart)));
     }
+    List<String> earlier =
+        inNetwork().stream().flatMap(NodeReport::sourcesToLoadAgain).distinct().sorted().toList();
+    if (!earlier.isEmpty()) {
+      notes.add(
+          "An earlier release loaded these sources, so cohorts may be wrong until they are loaded again, as docs/upgrading.md says: %s."
+              .formatted(String.join(", ", earlier)));
+    }
     mixedReleases().ifPresent(notes::add);
     return notes;
   }

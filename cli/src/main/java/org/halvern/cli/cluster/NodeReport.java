@@ -66,6 +66,13 @@ public record NodeReport(
         .map(date -> LocalDate.parse(date).toEpochDay() * Times.SECONDS_PER_DAY);
   }
 
+  /** Only a site's replicas name any. */
+  Stream<String> sourcesToLoadAgain() {
+    return said.path("sourcesToLoadAgain")
+        .valueStream()
+        .map(source -> source.asText() + " at site " + node.requireSite());
+  }
+
   /** Only gateways name any. */
   Stream<String> sitesInOtherLetterCase() {
     return said.path("sitesInOtherLetterCase").valueStream().map(JsonNode::asText);

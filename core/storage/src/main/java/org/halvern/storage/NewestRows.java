@@ -183,6 +183,19 @@ public final class NewestRows implements AutoCloseable {
     }
   }
 
+  /** Whether a source has any of about so many rows, evenly spread, of each layer. */
+  public boolean sampleHas(SourceRows of, int rowsPerLayer) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      int step = Math.max(1, layer.rows() / rowsPerLayer);
+      IntPredicate sampled = row -> row % step == 0 && standing.isStored(layer.source(), row);
+      if (!of.forEachIn(layer, patients, sampled, _ -> false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** False only if there is no such row. */
   public boolean mayHave(SourceRows of) {
     return Streams.stream(pin.state.layers())

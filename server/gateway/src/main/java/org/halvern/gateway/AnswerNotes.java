@@ -6,10 +6,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.halvern.gateway.notes.NetworkTrends;
 import org.halvern.gateway.notes.TotalsNotes;
 import org.halvern.language.DataChecks;
 import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Findings;
 import org.halvern.model.Months;
 import org.halvern.model.Snapshot;
 import org.halvern.model.query.Census;
@@ -35,6 +37,7 @@ final class AnswerNotes {
     DataChecks checks = answer.query().dataChecks();
     Census census = answer.census();
     List<String> notes = new ArrayList<>(checks.notes(census));
+    earlierDataSets(answer.findings()).ifPresent(notes::addFirst);
     Duration left =
         answer.isComplete()
             ? request.timeout().minusMillis(answer.timing().totalMillis())
@@ -58,5 +61,20 @@ final class AnswerNotes {
     }
     request.atlas().ifPresent(atlas -> notes.addAll(atlas.notes()));
     return notes;
+  }
+
+  private static Optional<String> earlierDataSets(Findings findings) {
+    List<String> sites =
+        findings.probed().stream()
+            .filter(site -> site.answers().hasEarlierDataSets())
+            .map(Findings.Probed::site)
+            .distinct()
+            .sorted()
+            .toList();
+    return sites.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Data sets at %s were loaded by an earlier release, which read some codes, dates and visits otherwise. The cohort may lack patients, or have too many. Ask on a new snapshot once they are loaded again; \"halvern status\" lists those that are left."
+                .formatted(TotalsNotes.sitesListed(sites)));
   }
 }

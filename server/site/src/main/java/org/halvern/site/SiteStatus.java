@@ -130,6 +130,7 @@ record SiteStatus(
     details.put("compactions", store.compactions());
     details.put("stagedLoads", contents.loads().size());
     details.put("unsettledParts", contents.notes().waitingCount());
+    details.put("sourcesToLoadAgain", contents.earlierDataSets().sources());
     probe
         .latestEventTime()
         .ifPresent(

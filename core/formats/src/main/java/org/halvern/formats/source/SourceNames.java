@@ -10,6 +10,9 @@ public final class SourceNames {
 
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._-]{0,63}");
 
+  /** What the command calls an event file that was given no name. */
+  private static final Pattern OF_FILE = Pattern.compile("file-[0-9a-f]{12}");
+
   /** No name that a user gives has it. */
   private static final String OF_CORRECTIONS = "*";
 
@@ -29,6 +32,10 @@ public final class SourceNames {
   /** The name by which a user knows a stored source. */
   public static String shown(String stored) {
     return stored.endsWith(OF_CORRECTIONS) ? stored.substring(0, stored.length() - 1) : stored;
+  }
+
+  public static boolean isOfUnnamedFile(String source) {
+    return OF_FILE.matcher(source).matches();
   }
 
   public static String check(String name) {

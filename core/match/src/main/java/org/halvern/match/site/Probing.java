@@ -27,7 +27,12 @@ final class Probing {
   private Probing() {}
 
   static Reply.Probed answer(
-      Plan plan, Request request, Scope scope, Timelines timelines, Workers workers) {
+      Plan plan,
+      Request request,
+      Scope scope,
+      Timelines timelines,
+      boolean hasEarlierDataSets,
+      Workers workers) {
     Probes probes = plan.probes();
     IntArrayList asked = new IntArrayList();
     Sets.read(request.probes().reader(), probes.events().size(), asked);
@@ -56,7 +61,8 @@ final class Probing {
         request.census() ? Times.startOfDay(timelines.latestTime()) : -FOREVER,
         request.census() && !plan.extras().covered().isEmpty()
             ? CodeCoverage.of(plan, timelines, scope.wholeSiteWithout(request.withdrawn()), workers)
-            : List.of());
+            : List.of(),
+        hasEarlierDataSets);
   }
 
   private static boolean isFound(Selector probe, Threshold threshold, Timelines timelines) {

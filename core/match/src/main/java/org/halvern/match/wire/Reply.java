@@ -41,10 +41,16 @@ public record Reply(
    * @param found the probes of events that some event passes
    * @param latestTime rounded down to a day
    * @param coverage with a census, one for each code that the plan covers
+   * @param hasEarlierDataSets with a census, whether some may be as an earlier release read them
    */
   public record Probed(
-      List<Integer> found, List<StoredUnit> units, long latestTime, List<Covered> coverage) {
-    public static final Probed NOTHING = new Probed(List.of(), List.of(), -FOREVER, List.of());
+      List<Integer> found,
+      List<StoredUnit> units,
+      long latestTime,
+      List<Covered> coverage,
+      boolean hasEarlierDataSets) {
+    public static final Probed NOTHING =
+        new Probed(List.of(), List.of(), -FOREVER, List.of(), false);
   }
 
   /**

@@ -223,7 +223,7 @@ public final class TotalsNotes {
     return threshold.of(trends.codeOf(row));
   }
 
-  private static String sitesListed(Collection<String> names) {
+  public static String sitesListed(Collection<String> names) {
     return (names.size() == 1 ? "site " : "the sites ") + listed(names);
   }
 

@@ -24,9 +24,17 @@ import org.halvern.model.query.Selectors;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.UnclearCorrections;
 
-/** Refuses a query that would read one of the {@link UnclearCorrections} as written. */
+/**
+ * Keeps a query from silently misreading what earlier releases stored. It refuses one that would
+ * read one of the {@link UnclearCorrections} as written.
+ */
 public record UnclearReads(String site, SiteState state, UnclearCorrections unclear)
     implements SiteMatcher.PlanCheck {
+  @Override
+  public boolean mayHaveEarlierDataSets(SiteVersion version) {
+    return state.contents().earlierDataSets().mayBeAt(version.position());
+  }
+
   @Override
   public void check(PreparedPlan plan, SiteVersion version) {
     List<Selector> written =

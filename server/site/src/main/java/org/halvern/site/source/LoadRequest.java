@@ -241,11 +241,7 @@ public final class LoadRequest {
 
   /** Whether an earlier release gave the events that the load replaces. */
   boolean replacesEarlierRelease() {
-    return predecessors()
-        .anyMatch(
-            old ->
-                Sources.holdsRows(old)
-                    && (old.getKeptChange() == 0 || old.getUnkeptTablesCount() > 0));
+    return predecessors().anyMatch(Sources::hasUnkeptRows);
   }
 
   private Stream<Source> predecessors() {

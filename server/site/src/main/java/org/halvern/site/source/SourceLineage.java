@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.SourceNames;
@@ -22,9 +21,6 @@ import org.halvern.site.state.Sources;
  */
 public record SourceLineage(
     String name, LoadOrder.Kind kind, String insteadOf, Map<String, Source> sources) {
-  /** What the command calls an event file that was given no name. */
-  private static final Pattern OF_FILE = Pattern.compile("file-[0-9a-f]{12}");
-
   /**
    * Its own first. The id of a table's row is a hash of its content, which is the same row under
    * any name. That of a resource is not, since another server may have one with the same id.
@@ -89,7 +85,7 @@ public record SourceLineage(
     return !source.isEmpty()
         && !source.equals(SourceNames.LEGACY)
         && SourceNames.shown(source).equals(source)
-        && !OF_FILE.matcher(source).matches();
+        && !SourceNames.isOfUnnamedFile(source);
   }
 
   private Source get(String source) {

@@ -47,6 +47,7 @@ public final class Contents {
   private final FinishedChanges finished;
   private final StagedLoads loads;
   private final WriteApplier writes;
+  private final EarlierDataSets earlierDataSets = new EarlierDataSets(this);
   private volatile long expiredBefore;
   private volatile SiteReport progress;
   private volatile SiteReport reportable;
@@ -112,6 +113,10 @@ public final class Contents {
 
   public Sources sources() {
     return sources;
+  }
+
+  public EarlierDataSets earlierDataSets() {
+    return earlierDataSets;
   }
 
   public FinishedChanges finished() {

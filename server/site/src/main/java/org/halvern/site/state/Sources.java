@@ -25,6 +25,7 @@ public final class Sources {
   private final Map<String, Source> sources;
   private volatile long erasedAt;
   private volatile long emptiedThrough;
+  private volatile long readAgainAt;
   private long namesErasedAt;
 
   Sources(SourcesState saved) {
@@ -32,6 +33,7 @@ public final class Sources {
     erasedAt = saved.getErasedAt();
     namesErasedAt = saved.getNamesErasedAt();
     emptiedThrough = saved.getEmptiedThrough();
+    readAgainAt = saved.getReadAgainAt();
   }
 
   public static SourceRows rowsOf(String source) {
@@ -53,6 +55,25 @@ public final class Sources {
 
   public Map<String, Source> all() {
     return Map.copyOf(sources);
+  }
+
+  /** Those that still have rows which an earlier release loaded. */
+  Stream<String> ofEarlierReleases() {
+    return sources.keySet().stream().filter(name -> isOfEarlierRelease(get(name)));
+  }
+
+  private static boolean isOfEarlierRelease(Source source) {
+    return !source.getReadAnew() && hasUnkeptRows(source);
+  }
+
+  /** Whether some of its events come from no rows that the command keeps. */
+  public static boolean hasUnkeptRows(Source source) {
+    return holdsRows(source) && (source.getKeptChange() == 0 || source.getUnkeptTablesCount() > 0);
+  }
+
+  /** The last position at which a data set replaced what an earlier release loaded, or 0. */
+  long readAgainAt() {
+    return readAgainAt;
   }
 
   /** The position of the last erasure, or 0. */
@@ -137,6 +158,12 @@ public final class Sources {
    * @param removedEvents whether the load removed any
    */
   void noteAdopted(long stamp, SourceChange change, boolean removedEvents) {
+    if (change.getKeptChange() != 0
+        && (isOfEarlierRelease(get(change.getSource()))
+            || change.getEmptiedList().stream().anyMatch(old -> isOfEarlierRelease(get(old)))
+            || (change.getListsLegacy() && removedEvents))) {
+      readAgainAt = stamp;
+    }
     change
         .getEmptiedList()
         .forEach(name -> noteEmptied(stamp, name, change.getKeepsIds(), removedEvents));
@@ -157,6 +184,7 @@ public final class Sources {
               .setIsShare(change.getIsShare())
               .clearUnkeptTables()
               .addAllUnkeptTables(change.getUnkeptTablesList())
+              .setReadAnew(leavesNoEarlierRows(change))
               .setRenewed(change.getRenewed())
               .clearRenewedTables()
               .addAllRenewedTables(change.getRenewedTablesList())
@@ -171,6 +199,14 @@ public final class Sources {
       }
       sources.put(name, (change.getRemoves() ? source.setRemovedAt(stamp) : source).build());
     }
+  }
+
+  private boolean leavesNoEarlierRows(SourceChange change) {
+    boolean replacesAll =
+        change.getHoldsRevised()
+            || (change.getKeptChange() != 0 && change.getUnkeptTablesCount() == 0);
+    // No earlier release had the log judge a load's rows.
+    return change.getJudgesRows() && (replacesAll || !isOfEarlierRelease(get(change.getSource())));
   }
 
   void noteHeld(long stamp, Collection<String> names) {
@@ -237,6 +273,7 @@ public final class Sources {
         .putAllSources(sources)
         .setErasedAt(erasedAt)
         .setNamesErasedAt(namesErasedAt)
+        .setReadAgainAt(readAgainAt)
         .setEmptiedThrough(emptiedThrough)
         .build();
   }

@@ -7,6 +7,7 @@
   - A correction never followed its visit to another id. So the upgrade from 0.2.0, which parts visits for the first time, split them too. So did a load that changed the majority, and `--instead-of`.
 - **Fix.** A correction belongs to the data set whose row it corrects, as the row's id or its stored original tells (`VisitCorrections`). It dates that data set's visit, and gets its next revision when the visit's id changes. A visit that 0.3.0 parted from no other data set gets its plain id back. Old snapshots keep their rows.
 - **Where the data cannot tell.** A correction that has another data set's form of the id may have been split off, or put there on purpose. The first load after the upgrade stops and names it. From then on loads split nothing, so it stays.
+- **What a run of 0.3.0 showed.** A second data set had joined the parted id, so the visit kept it, and a feed's event stayed outside. The first load after the upgrade now stops and names such an event. Restoring the plain id would have split the two data sets, depending on which was loaded first.
 - **What failed.** The first fix passed over every row past revision 1. It mended no stored split, and hid a visit whose only event was corrected, so another data set's visit of that id joined it.
 - **What was rejected.** Only moving the correction to the parted id would leave a feed's events outside. Only restoring the plain id would split off corrections that were made from a later export.
 - **Limit.** If one load both moves a correction to another patient, as a FHIR merge does, and changes its visit's id, the correction follows at the next load at best.

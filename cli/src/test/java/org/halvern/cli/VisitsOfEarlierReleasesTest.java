@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two releases were given the same loads and files of corrections. The archives have the data sets.
@@ -67,6 +69,28 @@ class VisitsOfEarlierReleasesTest {
     assertThat(cluster.run("status", "--json").succeeded().json().get("notes")).isEmpty();
     assertThat(ask("B", "--snapshot", halfway.at("/snapshot/id").asText()).get("notes").toString())
         .contains(warning);
+  }
+
+  /**
+   * A feed's F was in the visit when a refresh split it from the corrected B. Then C of the source
+   * lab joined A under the parted id.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadNamesTheFeedsEventThatItCannotBringBack(boolean labFirst) throws IOException {
+    KeptFolder.start(cluster, VisitsOfEarlierReleasesTest.class, "0.3.0-visit-of-a-feed.zip");
+    if (labFirst) {
+      KeptFolder.reload(cluster, "lab").succeeded();
+    }
+    assertThat(KeptFolder.reload(cluster, "main").expect(2).err())
+        .contains("the event f1 ", "correct its visit_key to 7@2024-01-01");
+    String mended =
+        "id,revision,patient,code,time,visit_key\nf1,2,pa,LOINC:F,2024-01-01,7@2024-01-01\n";
+    cluster.run("load", "--site", "a", cluster.file("f.csv", mended)).succeeded();
+    KeptFolder.reload(cluster, "main").succeeded();
+    KeptFolder.reload(cluster, "lab").succeeded();
+    assertThat(List.of("B", "C", "F"))
+        .allSatisfy(code -> assertThat(inTheVisitOfA(code)).containsExactly("pa"));
   }
 
   /** That release kept no two visits apart. */

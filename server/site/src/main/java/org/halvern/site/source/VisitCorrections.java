@@ -83,6 +83,12 @@ final class VisitCorrections {
     return visits.get(key);
   }
 
+  /** Whether it corrects a row of the source, once its visit has been sorted out. */
+  boolean isOwn(Event event) {
+    OfVisit visit = of(VisitDates.keyOf(event));
+    return visit != null && visit.named.contains(event);
+  }
+
   private static String idOf(Event event) {
     return event.details().visit();
   }

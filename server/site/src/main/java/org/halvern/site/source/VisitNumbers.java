@@ -145,6 +145,9 @@ final class VisitNumbers implements Closeable {
     for (var visit : visits.values()) {
       followWithCorrections(visit.value, sharesIds);
     }
+    if (request.replacesEarlierRelease()) {
+      stopAtEventsLeftBehind(sharesIds);
+    }
     EventSource again = sent.read();
     return () -> {
       Event event = again.next();
@@ -296,6 +299,45 @@ final class VisitNumbers implements Closeable {
   private void followWithCorrections(Visit visit, boolean sharesIds) {
     if (visit.corrected != null) {
       visit.corrected.follow(written -> idOf(visit, written, sharesIds), visit::othersHave);
+    }
+  }
+
+  /**
+   * A split visit stays parted if another data set has joined it, and no load moves a feed's
+   * events.
+   */
+  private void stopAtEventsLeftBehind(boolean sharesIds) {
+    var stillParted = new LongObjectHashMap<String>();
+    for (var visit : visits) {
+      String known = visit.value.stored;
+      if (known != null && visit.value.plain.isEmpty() && !visit.value.own.isEmpty()) {
+        String given = idOf(visit.value, asWritten(known), sharesIds);
+        if (isParted(given)) {
+          stillParted.put(visit.key, given);
+        }
+      }
+    }
+    if (stillParted.isEmpty()) {
+      return;
+    }
+    for (String source : Sets.union(stored.sources(), Set.of(""))) {
+      stored.scan(
+          SourceRows.named(source).where(row -> Differences.tableOf(row).isEmpty()),
+          stored.new Marks(),
+          withVisits::contains,
+          row -> stopIfLeftBehind(row.event(), stillParted));
+    }
+  }
+
+  private void stopIfLeftBehind(Event event, LongObjectHashMap<String> stillParted) {
+    String id = event.details().visit();
+    long key = VisitDates.keyOf(event);
+    if (stillParted.containsKey(key) && !isParted(id) && !corrections.isOwn(event)) {
+      request.stop(
+          ("at site %s, the event %s has the visit_key %s, and the data set's visit of that id is"
+                  + " %s. An earlier load may have split it from that. If so, correct its visit_key"
+                  + " to %4$s and load again; if it belongs where it is, give --yes")
+              .formatted(request.site(), event.id(), id, stillParted.get(key)));
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -56,8 +55,6 @@ final class HttpCalls implements AutoCloseable {
   }
 
   private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().factory());
   private final Connections http;
   private final String token;
   private final Duration retryTime;
@@ -66,7 +63,6 @@ final class HttpCalls implements AutoCloseable {
     this.http = new Connections(tls, executor);
     this.token = token;
     this.retryTime = retryTime;
-    timer.setRemoveOnCancelPolicy(true);
   }
 
   Failover group(String description, List<URI> nodes) {
@@ -198,21 +194,17 @@ final class HttpCalls implements AutoCloseable {
   @Override
   public void close() {
     http.close();
-    timer.shutdownNow();
   }
 
   private HttpResponse.BodySubscriber<InputStream> watchedStream(HttpResponse.ResponseInfo head) {
-    Duration limit = Comparators.min(STALL, retryTime);
-    return HttpResponse.BodySubscribers.mapping(
-        HttpResponse.BodySubscribers.ofInputStream(), body -> new WatchedBody(body, timer, limit));
+    return new BodyStream(Comparators.min(STALL, retryTime));
   }
 
   /** The reply counts as under way until it is read, so that a node that pauses is still left. */
   private HttpResponse.BodySubscriber<HttpReply> answerReader(HttpResponse.ResponseInfo head) {
     HttpReply.requireFinal(head);
     return new ReadingSubscriber<>(
-        body -> HttpReply.readAnswer(head.statusCode(), new WatchedBody(body, timer, STALL)),
-        executor);
+        new BodyStream(STALL), body -> HttpReply.readAnswer(head.statusCode(), body), executor);
   }
 
   private <B, T> T post(

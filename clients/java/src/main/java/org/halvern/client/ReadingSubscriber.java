@@ -16,11 +16,11 @@ final class ReadingSubscriber<T> implements HttpResponse.BodySubscriber<T> {
     T read(InputStream body) throws IOException;
   }
 
-  private final HttpResponse.BodySubscriber<InputStream> stream =
-      HttpResponse.BodySubscribers.ofInputStream();
+  private final BodyStream stream;
   private final CompletionStage<T> result;
 
-  ReadingSubscriber(Reader<T> reader, Executor executor) {
+  ReadingSubscriber(BodyStream stream, Reader<T> reader, Executor executor) {
+    this.stream = stream;
     result =
         stream
             .getBody()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * An append-only list of texts that costs their UTF-8 bytes plus four each, with no object per
@@ -15,14 +16,20 @@ public final class NameList {
 
   private static final class Block {
     final int[] starts = new int[BLOCK_NAMES + 1];
-    volatile byte[] bytes = new byte[BLOCK_NAMES];
+    volatile byte[] bytes;
+
+    Block(int expectedBytes) {
+      bytes = new byte[expectedBytes];
+    }
   }
 
   private volatile Block[] blocks = new Block[1];
-  private volatile int size;
+
+  /** Set with release alone: a full fence costs more than the rest of adding a name. */
+  private final AtomicInteger size = new AtomicInteger();
 
   public int size() {
-    return size;
+    return size.get();
   }
 
   public int add(String name) {
@@ -32,7 +39,7 @@ public final class NameList {
 
   /** Appends a name and returns its number. */
   public int add(byte[] utf8, int offset, int length) {
-    int number = size;
+    int number = size();
     int slot = number % BLOCK_NAMES;
     if (slot == 0) {
       startBlock(number >>> BLOCK_BITS);
@@ -40,14 +47,14 @@ public final class NameList {
     Block block = blocks[number >>> BLOCK_BITS];
     int start = block.starts[slot];
     int end = Math.addExact(start, length);
-    if (slot == BLOCK_NAMES - 1) {
+    if (slot == BLOCK_NAMES - 1 && end != block.bytes.length) {
       block.bytes = Arrays.copyOf(block.bytes, end);
     } else if (end > block.bytes.length) {
       block.bytes = Arrays.copyOf(block.bytes, Math.multiplyExact(end, 2));
     }
     System.arraycopy(utf8, offset, block.bytes, start, length);
     block.starts[slot + 1] = end;
-    size = Math.incrementExact(number);
+    size.setRelease(Math.incrementExact(number));
     return number;
   }
 
@@ -85,13 +92,13 @@ public final class NameList {
   }
 
   private Block blockOf(int number) {
-    Objects.checkIndex(number, size);
+    Objects.checkIndex(number, size());
     return blocks[number >>> BLOCK_BITS];
   }
 
   private void startBlock(int index) {
     Block[] grown = index < blocks.length ? blocks : Arrays.copyOf(blocks, index * 2);
-    grown[index] = new Block();
+    grown[index] = new Block(index == 0 ? BLOCK_NAMES : grown[index - 1].bytes.length);
     blocks = grown;
   }
 }

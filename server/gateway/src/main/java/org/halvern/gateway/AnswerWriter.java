@@ -20,12 +20,12 @@ import org.halvern.node.http.Json;
 
 /** Writes an answer as JSON. The lists of patients come last, and are never held as text. */
 record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGenerator json) {
-  void write() throws IOException {
+  void write(MemberPieces pieces) throws IOException {
     json.writeStartObject();
     if (answer.isComplete()) {
-      complete();
+      complete(pieces);
     } else {
-      incomplete();
+      incomplete(pieces);
     }
     json.writeEndObject();
   }
@@ -60,18 +60,18 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     context(notes);
   }
 
-  private void complete() throws IOException {
+  private void complete(MemberPieces pieces) throws IOException {
     summary();
     if (request.members()) {
-      members("members");
+      members("members", pieces);
     }
     if (request.index()) {
-      index();
+      index(pieces);
     }
   }
 
   /** Attrition, index instants and unmatched codes are left out: a missing site may change each. */
-  private void incomplete() throws IOException {
+  private void incomplete(MemberPieces pieces) throws IOException {
     json.writeStringField("status", "incomplete");
     strings("missingSites", Sets.difference(answer.missingSites(), answer.withheldSites()));
     boolean withholds = !answer.withheldSites().isEmpty();
@@ -101,7 +101,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     }
     context(AnswerNotes.of(request, answer, asker));
     if (request.members() && asker.seesCertainMembers()) {
-      members("certainMembers");
+      members("certainMembers", pieces);
     }
   }
 
@@ -187,15 +187,17 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     json.writeEndArray();
   }
 
-  private void members(String field) throws IOException {
+  private void members(String field, MemberPieces pieces) throws IOException {
     json.writeArrayFieldStart(field);
-    eachMember(JsonGenerator::writeStartArray, (member, to) -> to.writeString(member.name()));
+    eachMember(
+        pieces, JsonGenerator::writeStartArray, (member, to) -> to.writeString(member.name()));
     json.writeEndArray();
   }
 
-  private void index() throws IOException {
+  private void index(MemberPieces pieces) throws IOException {
     json.writeObjectFieldStart("index");
     eachMember(
+        pieces,
         JsonGenerator::writeStartObject,
         (member, to) -> to.writeStringField(member.name(), EventTimes.format(member.index())));
     json.writeEndObject();
@@ -206,11 +208,12 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   }
 
   /** Fills the open list. Each piece is written as a list of its own, and loses its brackets. */
-  private void eachMember(Pipeline.Sink<JsonGenerator> opening, Item item) throws IOException {
+  private void eachMember(MemberPieces pieces, Pipeline.Sink<JsonGenerator> opening, Item item)
+      throws IOException {
     var out = (OutputStream) json.getOutputTarget();
     json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM).flush();
     var isFirst = new AtomicBoolean(true);
-    MemberPieces.send(
+    pieces.send(
         findings(),
         members -> {
           var bytes = new ByteArrayBuilder();

@@ -63,7 +63,8 @@ record CohortExport(QueryBody query, CohortTable table) {
     };
   }
 
-  void send(Context http, QueryResult answer, Asker exporter) throws IOException {
+  void send(Context http, QueryResult answer, Asker exporter, MemberPieces pieces)
+      throws IOException {
     if (!answer.isComplete()) {
       throw new IllegalArgumentException("An incomplete answer is no cohort");
     }
@@ -73,10 +74,11 @@ record CohortExport(QueryBody query, CohortTable table) {
     }
     http.header("Content-Disposition", "attachment; filename=\"cohort.zip\"");
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    StreamedReply.send(http, "application/zip", out -> write(out, answer, exporter, now));
+    StreamedReply.send(http, "application/zip", out -> write(out, answer, exporter, now, pieces));
   }
 
-  private void write(OutputStream out, QueryResult answer, Asker exporter, Instant now)
+  private void write(
+      OutputStream out, QueryResult answer, Asker exporter, Instant now, MemberPieces pieces)
       throws IOException {
     // Closed only on success: closing writes the index, which would make a part look whole.
     var zip = new PiecedZip(out);
@@ -89,7 +91,7 @@ record CohortExport(QueryBody query, CohortTable table) {
         };
     boolean hasExits = answer.query().query().cohort().periods().isPresent();
     sink.accept(new PiecedZip.Piece(CohortTable.csv(List.of(table.header(hasExits)))));
-    MemberPieces.send(
+    pieces.send(
         answer.findings(),
         members -> new PiecedZip.Piece(CohortTable.csv(rowsOf(members, hasExits))),
         sink);

@@ -134,6 +134,7 @@ public final class GatewayNode {
             new EarlyCounts(flow::hasQueue),
             memory,
             replies,
+            new MemberPieces(scheduler),
             metrics)
         .addTo(node.http());
     node.http()

@@ -139,7 +139,7 @@ public final class PracticeGateway implements AutoCloseable {
               new NoKeys());
       QueryResult answer =
           coordinator.answer(request, asker, account, System.nanoTime(), () -> false);
-      new AnswerWriter(request, answer, asker, json).write();
+      new AnswerWriter(request, answer, asker, json).write(new MemberPieces(scheduler));
     }
   }
 

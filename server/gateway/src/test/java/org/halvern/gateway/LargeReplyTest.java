@@ -24,7 +24,7 @@ class LargeReplyTest {
   void listsThatSeveralCoresWriteAreWhole(@TempDir Path folder) throws IOException {
     Map<String, String> expected = new HashMap<>();
     List<SiteEvent> events = new ArrayList<>();
-    for (int i = 0; i < 3 * MemberPieces.BYTES_PER_WORKER / 200; i++) {
+    for (int i = 0; i < 3 * MemberPieces.MOST_BYTES_ON_ONE_THREAD / 200; i++) {
       String name = "\"é%0200d".formatted(i);
       expected.put(name, Instant.ofEpochSecond(i).toString());
       events.add(

@@ -292,6 +292,28 @@ class HalvernClientTest {
   }
 
   @Test
+  void aGatewayThatFreezesInMidListIsLeftForAnother() throws IOException {
+    var halves = new AtomicInteger();
+    URI frozen =
+        node(
+            exchange -> {
+              halves.incrementAndGet();
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write("{\"members\":[\"p1\"".getBytes(UTF_8));
+              exchange.getResponseBody().flush();
+              Uninterruptibles.awaitUninterruptibly(testEnded);
+            },
+            _ -> Uninterruptibles.awaitUninterruptibly(testEnded));
+    try (var client = client(frozen, node(answering(200, "{\"members\":[\"p1\",\"p2\"]}")))) {
+      for (int i = 0; i < 2; i++) {
+        assertThat(client.query(QueryRequest.of("x")).requireComplete().members())
+            .containsExactly("p1", "p2");
+      }
+    }
+    assertThat(halves).hasValue(1);
+  }
+
+  @Test
   void aNodeThatRunsButIsNotReadyIsLeftForOneThatIs() throws IOException {
     HttpHandler holding = _ -> Uninterruptibles.awaitUninterruptibly(testEnded);
     HttpHandler alive = exchange -> reply(exchange, 200, "ok");

@@ -4,6 +4,7 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.halvern.formats.CohortTable;
 import org.halvern.language.ParsedQuery;
 import org.halvern.language.Stage;
 import org.halvern.model.AsWritten;
@@ -31,7 +31,6 @@ final class Expected {
 
   private static final String UNKNOWN = "unknown";
   private static final int OLDEST_BAND = 90;
-  private static final CohortTable TABLE = new CohortTable.Plain();
 
   private final Reference reference;
   private final List<Reference> stages;
@@ -74,14 +73,32 @@ final class Expected {
     long time = index.getAsLong();
     return switch (cells) {
       case NONE -> Set.of(List.of(name));
-      case INDEX_INSTANT -> Set.of(List.of(name, Instant.ofEpochSecond(time).toString()));
+      case INDEX_INSTANT -> Set.of(List.of(name, instant(time)));
       case EXPORTED ->
           hasExits
               ? reference.periods(timeline).stream()
-                  .map(period -> TABLE.row(name, period))
+                  .map(period -> row(name, period))
                   .collect(Collectors.toSet())
-              : Set.of(TABLE.row(name, time, reference.indexDate(timeline).orElseThrow()));
+              : Set.of(
+                  List.of(name, date(reference.indexDate(timeline).orElseThrow()), instant(time)));
     };
+  }
+
+  private static List<String> row(String name, Period period) {
+    return List.of(
+        name,
+        date(period.startDate()),
+        period.isOpen() ? "" : date(period.endDate()),
+        instant(period.start()),
+        period.isOpen() ? "" : instant(period.end()));
+  }
+
+  private static String instant(long time) {
+    return Instant.ofEpochSecond(time).toString();
+  }
+
+  private static String date(long time) {
+    return LocalDate.ofInstant(Instant.ofEpochSecond(time), ZoneOffset.UTC).toString();
   }
 
   /**

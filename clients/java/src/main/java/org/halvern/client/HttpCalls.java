@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.halvern.client.HalvernClient.BodyWriter;
+import org.halvern.formats.PackedAnswer;
 import org.halvern.model.Refusal;
 import org.halvern.node.http.HttpServer;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +222,7 @@ final class HttpCalls implements AutoCloseable {
           QueryRequest attempt = attempts.next();
           HttpRequest addressed =
               json("POST", attempt.body())
+                  .header("Accept", PackedAnswer.MEDIA_TYPE + ", */*")
                   .timeout(attempt.timeout().plus(attempt.siteWait()).plus(GRACE))
                   .uri(node.resolve(path))
                   .build();

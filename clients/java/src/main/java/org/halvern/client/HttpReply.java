@@ -1,6 +1,5 @@
 package org.halvern.client;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -32,12 +31,10 @@ public record HttpReply(int status, JsonNode body) {
 
   /** Reads the reply to a query to its end, and closes it. */
   static HttpReply readAnswer(int status, InputStream body) throws IOException {
-    try (body;
-        JsonParser json = ClientJson.MAPPER.createParser(body)) {
-      json.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
+    try (body) {
       JsonNode answer;
       try {
-        answer = PackedJson.readAnswer(json);
+        answer = PackedJson.readAnswer(body);
       } catch (JsonProcessingException notJson) {
         answer = MissingNode.getInstance();
       }

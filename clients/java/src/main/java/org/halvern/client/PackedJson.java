@@ -12,8 +12,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
@@ -25,6 +28,7 @@ import java.util.RandomAccess;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.halvern.formats.PackedAnswer;
 import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,41 @@ import org.jspecify.annotations.Nullable;
 final class PackedJson {
   private PackedJson() {}
 
-  static JsonNode readAnswer(JsonParser json) throws IOException {
+  /** From JSON or a {@link PackedAnswer}. The stream is left open. */
+  static JsonNode readAnswer(InputStream body) throws IOException {
+    var in = new PushbackInputStream(body);
+    int first = in.read();
+    if (first == PackedAnswer.FIRST_BYTE) {
+      return unpack(PackedAnswer.read(in));
+    } else if (first >= 0) {
+      in.unread(first);
+    }
+    try (JsonParser json = ClientJson.MAPPER.createParser(in)) {
+      return readAnswer(json.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE));
+    }
+  }
+
+  private static JsonNode unpack(PackedAnswer packed) throws IOException {
+    ObjectNode answer =
+        ClientJson.MAPPER.readValue(
+            new ByteBufferBackedInputStream(packed.json()), ObjectNode.class);
+    var members = new PackedMembers(packed.blocks());
+    for (String field : List.of("members", "certainMembers")) {
+      if (answer.has(field)) {
+        answer.set(field, array(new View<>(members.size(), members::name)));
+      }
+    }
+    if (answer.has("index")) {
+      answer.set(
+          "index",
+          object(
+              new View<>(members.size(), members::name),
+              new View<>(members.size(), members::index)));
+    }
+    return answer;
+  }
+
+  private static JsonNode readAnswer(JsonParser json) throws IOException {
     if (json.nextToken() != JsonToken.START_OBJECT) {
       return MissingNode.getInstance();
     }
@@ -65,8 +103,7 @@ final class PackedJson {
     while (json.nextToken() != JsonToken.END_ARRAY) {
       addText(json, texts);
     }
-    return new ArrayNode(
-        JsonNodeFactory.instance, new View<>(texts.size(), i -> TextNode.valueOf(texts.get(i))));
+    return array(new View<>(texts.size(), texts::get));
   }
 
   private static JsonNode readTextsByName(JsonParser json, JsonToken start) throws IOException {
@@ -78,6 +115,15 @@ final class PackedJson {
       json.nextToken();
       addText(json, texts);
     }
+    return object(new View<>(names.size(), names::get), new View<>(texts.size(), texts::get));
+  }
+
+  private static JsonNode array(List<String> texts) {
+    return new ArrayNode(
+        JsonNodeFactory.instance, new View<>(texts.size(), i -> TextNode.valueOf(texts.get(i))));
+  }
+
+  private static JsonNode object(List<String> names, List<String> texts) {
     return new ObjectNode(JsonNodeFactory.instance, new TextsByName(names, texts));
   }
 
@@ -115,15 +161,15 @@ final class PackedJson {
   }
 
   private static final class TextsByName extends AbstractMap<String, JsonNode> {
-    private final NameList names;
-    private final NameList texts;
+    private final List<String> names;
+    private final List<String> texts;
 
     /**
      * Making it takes longer than reading the answer, and most callers only go through them all.
      */
     private final Supplier<NameTable> numbers = Suppliers.memoize(this::numbered);
 
-    TextsByName(NameList names, NameList texts) {
+    TextsByName(List<String> names, List<String> texts) {
       this.names = names;
       this.texts = texts;
     }

@@ -1,12 +1,5 @@
 package org.halvern.formats;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategy;
-import java.io.IOException;
-import java.io.StringWriter;
 import java.util.List;
 import org.halvern.formats.table.CellText;
 import org.halvern.model.Period;
@@ -25,9 +18,9 @@ public sealed interface CohortTable {
 
   List<String> header(boolean hasExits);
 
-  List<String> row(String patient, long indexTime, long indexDate);
+  void addRow(String patient, long indexTime, long indexDate, CsvRows rows);
 
-  List<String> row(String patient, Period period);
+  void addRow(String patient, Period period, CsvRows rows);
 
   /** Refuses a member whom this layout cannot hold. */
   default void check(String patient) {}
@@ -47,19 +40,18 @@ public sealed interface CohortTable {
     }
 
     @Override
-    public List<String> row(String patient, long indexTime, long indexDate) {
-      return List.of(
-          escapeFormula(patient), EventTimes.formatDate(indexDate), EventTimes.format(indexTime));
+    public void addRow(String patient, long indexTime, long indexDate, CsvRows rows) {
+      rows.text(escapeFormula(patient)).date(indexDate).time(indexTime).endRow();
     }
 
     @Override
-    public List<String> row(String patient, Period period) {
-      return List.of(
-          escapeFormula(patient),
-          EventTimes.formatDate(period.startDate()),
-          period.isOpen() ? "" : EventTimes.formatDate(period.endDate()),
-          EventTimes.format(period.start()),
-          period.isOpen() ? "" : EventTimes.format(period.end()));
+    public void addRow(String patient, Period period, CsvRows rows) {
+      rows.text(escapeFormula(patient)).date(period.startDate());
+      if (period.isOpen()) {
+        rows.text("").time(period.start()).text("").endRow();
+      } else {
+        rows.date(period.endDate()).time(period.start()).time(period.end()).endRow();
+      }
     }
 
     /** A leading space stops the formula. Pseudonyms are trimmed, so no other has that name. */
@@ -84,18 +76,15 @@ public sealed interface CohortTable {
     }
 
     @Override
-    public List<String> row(String patient, long indexTime, long indexDate) {
-      return row(patient, new Period(indexTime, indexDate, indexTime, indexDate));
+    public void addRow(String patient, long indexTime, long indexDate, CsvRows rows) {
+      addRow(patient, new Period(indexTime, indexDate, indexTime, indexDate), rows);
     }
 
     @Override
-    public List<String> row(String patient, Period period) {
+    public void addRow(String patient, Period period, CsvRows rows) {
       check(patient);
-      return List.of(
-          Integer.toString(cohortId),
-          patient,
-          EventTimes.formatDate(period.startDate()),
-          EventTimes.formatDate(period.isOpen() ? Times.LATEST : period.endDate()));
+      rows.text(Integer.toString(cohortId)).text(patient).date(period.startDate());
+      rows.date(period.isOpen() ? Times.LATEST : period.endDate()).endRow();
     }
 
     /** "007" is refused too: a database would take it for patient 7, who is someone else. */
@@ -114,26 +103,5 @@ public sealed interface CohortTable {
                   + " one; export this cohort in the format csv")
               .formatted(patient));
     }
-  }
-
-  /** Some lines of a table, in UTF-8. */
-  static byte[] csv(List<List<String>> rows) throws IOException {
-    // Where the list separator is a semicolon or a tab, a bare one would start a new cell.
-    QuoteStrategy otherSeparators =
-        new QuoteStrategy() {
-          @Override
-          public boolean quoteValue(int line, int field, String value) {
-            return value.indexOf(';') >= 0 || value.indexOf('\t') >= 0;
-          }
-        };
-    var text = new StringWriter();
-    try (CsvWriter csv =
-        CsvWriter.builder()
-            .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(otherSeparators)
-            .build(text)) {
-      rows.forEach(csv::writeRecord);
-    }
-    return text.toString().getBytes(UTF_8);
   }
 }

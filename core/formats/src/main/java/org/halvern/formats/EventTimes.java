@@ -27,6 +27,8 @@ public final class EventTimes {
   private static final int DATE_LENGTH = "2024-01-10".length();
   private static final int DATE_TIME_LENGTH = "2024-01-10T09:00:00".length();
 
+  static final int CLOCK_LENGTH = "T09:00:00Z".length();
+
   private static final DateTimeFormatter EXTENDED =
       withOptionalTime(ISO_LOCAL_DATE, ISO_LOCAL_TIME);
   private static final DateTimeFormatter BASIC =
@@ -92,9 +94,7 @@ public final class EventTimes {
     putTwoDigits(text, 2, date.getYear() % 100);
     putTwoDigits(text, 5, date.getMonthValue());
     putTwoDigits(text, 8, date.getDayOfMonth());
-    putTwoDigits(text, 11, second / 3600);
-    putTwoDigits(text, 14, second / 60 % 60);
-    putTwoDigits(text, 17, second % 60);
+    putClock(second, text, DATE_LENGTH);
     return new String(text, ISO_8859_1);
   }
 
@@ -115,6 +115,17 @@ public final class EventTimes {
   public static String formatDate(long time) {
     String text = format(time);
     return text.substring(0, text.indexOf('T'));
+  }
+
+  /** Writes what follows the date, for this second of the day. */
+  static void putClock(int second, byte[] text, int at) {
+    text[at] = 'T';
+    putTwoDigits(text, at + 1, second / 3600);
+    text[at + 3] = ':';
+    putTwoDigits(text, at + 4, second / 60 % 60);
+    text[at + 6] = ':';
+    putTwoDigits(text, at + 7, second % 60);
+    text[at + 9] = 'Z';
   }
 
   private static void putTwoDigits(byte[] text, int at, int number) {

@@ -1,5 +1,7 @@
 package org.halvern.gateway;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.google.common.collect.Sets;
@@ -10,24 +12,67 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
+import org.halvern.formats.PackedAnswer;
 import org.halvern.formats.Pipeline;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.language.Stage;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
+import org.halvern.match.merge.MemberBlock;
+import org.halvern.match.wire.Slice;
 import org.halvern.model.AsWritten;
 import org.halvern.node.http.Json;
 
 /** Writes an answer as JSON. The lists of patients come last, and are never held as text. */
 record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGenerator json) {
   void write(MemberPieces pieces) throws IOException {
+    write(pieces, findings());
+  }
+
+  private void write(MemberPieces pieces, Findings listed) throws IOException {
     json.writeStartObject();
     if (answer.isComplete()) {
-      complete(pieces);
+      summary();
     } else {
-      incomplete(pieces);
+      incomplete();
+    }
+    if (listsMembers(request, answer, asker)) {
+      members(answer.isComplete() ? "members" : "certainMembers", pieces, listed);
+    }
+    if (listsIndexes(request, answer)) {
+      index(pieces, listed);
     }
     json.writeEndObject();
+  }
+
+  static boolean hasLists(QueryBody request, QueryResult answer, Asker asker) {
+    return listsMembers(request, answer, asker) || listsIndexes(request, answer);
+  }
+
+  private static boolean listsMembers(QueryBody request, QueryResult answer, Asker asker) {
+    return request.members() && (answer.isComplete() || asker.seesCertainMembers());
+  }
+
+  private static boolean listsIndexes(QueryBody request, QueryResult answer) {
+    return request.index() && answer.isComplete();
+  }
+
+  /** As a {@link PackedAnswer}, whose columns are sent as the query's parts made them. */
+  static void writePacked(
+      QueryBody request, QueryResult answer, Asker asker, MemberPieces pieces, OutputStream out)
+      throws IOException {
+    checkArgument(hasLists(request, answer, asker), "this answer must name no patient");
+    var head = new ByteArrayBuilder();
+    try (JsonGenerator json = Json.FACTORY.createGenerator(head)) {
+      new AnswerWriter(request, answer, asker, json)
+          .write(pieces, answer.findings().withoutMembers());
+    }
+    var packed = new PackedAnswer.Writer(out, head.toByteArray());
+    for (MemberBlock block : answer.findings().memberBlocks()) {
+      Slice indexes = listsIndexes(request, answer) ? block.indexes() : Slice.EMPTY;
+      packed.block(block.names().buffer(), indexes.buffer());
+    }
+    packed.end();
   }
 
   /** The fields of a complete answer, without its lists of patients. */
@@ -60,18 +105,8 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     context(notes);
   }
 
-  private void complete(MemberPieces pieces) throws IOException {
-    summary();
-    if (request.members()) {
-      members("members", pieces);
-    }
-    if (request.index()) {
-      index(pieces);
-    }
-  }
-
   /** Attrition, index instants and unmatched codes are left out: a missing site may change each. */
-  private void incomplete(MemberPieces pieces) throws IOException {
+  private void incomplete() throws IOException {
     json.writeStringField("status", "incomplete");
     strings("missingSites", Sets.difference(answer.missingSites(), answer.withheldSites()));
     boolean withholds = !answer.withheldSites().isEmpty();
@@ -100,9 +135,6 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
       count("reachableCount", disclosure().count(tallies.cohort()));
     }
     context(AnswerNotes.of(request, answer, asker));
-    if (request.members() && asker.seesCertainMembers()) {
-      members("certainMembers", pieces);
-    }
   }
 
   private void context(List<String> notes) throws IOException {
@@ -187,17 +219,21 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     json.writeEndArray();
   }
 
-  private void members(String field, MemberPieces pieces) throws IOException {
+  private void members(String field, MemberPieces pieces, Findings listed) throws IOException {
     json.writeArrayFieldStart(field);
     eachMember(
-        pieces, JsonGenerator::writeStartArray, (member, to) -> to.writeString(member.name()));
+        pieces,
+        listed,
+        JsonGenerator::writeStartArray,
+        (member, to) -> to.writeString(member.name()));
     json.writeEndArray();
   }
 
-  private void index(MemberPieces pieces) throws IOException {
+  private void index(MemberPieces pieces, Findings listed) throws IOException {
     json.writeObjectFieldStart("index");
     eachMember(
         pieces,
+        listed,
         JsonGenerator::writeStartObject,
         (member, to) -> to.writeStringField(member.name(), EventTimes.format(member.index())));
     json.writeEndObject();
@@ -208,13 +244,14 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   }
 
   /** Fills the open list. Each piece is written as a list of its own, and loses its brackets. */
-  private void eachMember(MemberPieces pieces, Pipeline.Sink<JsonGenerator> opening, Item item)
+  private void eachMember(
+      MemberPieces pieces, Findings listed, Pipeline.Sink<JsonGenerator> opening, Item item)
       throws IOException {
     var out = (OutputStream) json.getOutputTarget();
     json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM).flush();
     var isFirst = new AtomicBoolean(true);
     pieces.send(
-        findings(),
+        listed,
         members -> {
           var bytes = new ByteArrayBuilder();
           try (JsonGenerator list = Json.FACTORY.createGenerator(bytes)) {

@@ -9,11 +9,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import org.halvern.formats.CohortTable;
+import org.halvern.formats.CsvRows;
 import org.halvern.formats.Pipeline;
+import org.halvern.gateway.zip.PiecedZip;
 import org.halvern.match.merge.Member;
 import org.halvern.model.Period;
 import org.halvern.node.http.Json;
@@ -26,6 +27,7 @@ import org.halvern.node.http.StreamedReply;
  */
 record CohortExport(QueryBody query, CohortTable table) {
   private static final int RECORD_VERSION = 1;
+  private static final int USUAL_ROW_BYTES = 48;
   private static final List<String> FIELDS =
       List.of(
           "query",
@@ -70,7 +72,13 @@ record CohortExport(QueryBody query, CohortTable table) {
     }
     // Before the first byte, while a refusal can still be sent.
     if (table instanceof CohortTable.Omop) {
-      answer.findings().eachMember().forEach(member -> table.check(member.name()));
+      pieces.send(
+          answer.findings(),
+          members -> {
+            members.forEach(member -> table.check(member.name()));
+            return true;
+          },
+          _ -> {});
     }
     http.header("Content-Disposition", "attachment; filename=\"cohort.zip\"");
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
@@ -90,18 +98,18 @@ record CohortExport(QueryBody query, CohortTable table) {
           zip.add(piece);
         };
     boolean hasExits = answer.query().query().cohort().periods().isPresent();
-    sink.accept(new PiecedZip.Piece(CohortTable.csv(List.of(table.header(hasExits)))));
-    pieces.send(
-        answer.findings(),
-        members -> new PiecedZip.Piece(CohortTable.csv(rowsOf(members, hasExits))),
-        sink);
+    var header = new CsvRows(USUAL_ROW_BYTES);
+    table.header(hasExits).forEach(header::text);
+    header.endRow();
+    sink.accept(new PiecedZip.Piece(header.toBytes()));
+    pieces.send(answer.findings(), members -> new PiecedZip.Piece(rowsOf(members, hasExits)), sink);
     zip.putNextEntry(new ZipEntry(CohortTable.RECORD_ENTRY));
     writeRecord(zip, answer, exporter, now, sha256.hash().toString());
     zip.close();
   }
 
-  private List<List<String>> rowsOf(Iterable<Member> members, boolean hasExits) {
-    List<List<String>> rows = new ArrayList<>();
+  private byte[] rowsOf(List<Member> members, boolean hasExits) {
+    var rows = new CsvRows(USUAL_ROW_BYTES * members.size());
     for (Member member : members) {
       if (hasExits) {
         // OHDSI's tools refuse a person's rows that overlap, or count their time twice.
@@ -109,13 +117,13 @@ record CohortExport(QueryBody query, CohortTable table) {
             table instanceof CohortTable.Omop
                 ? Period.joinedByDate(member.periods())
                 : member.periods()) {
-          rows.add(table.row(member.name(), period));
+          table.addRow(member.name(), period, rows);
         }
       } else {
-        rows.add(table.row(member.name(), member.index(), member.indexDate()));
+        table.addRow(member.name(), member.index(), member.indexDate(), rows);
       }
     }
-    return rows;
+    return rows.toBytes();
   }
 
   private void writeRecord(

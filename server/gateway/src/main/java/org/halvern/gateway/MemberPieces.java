@@ -3,53 +3,51 @@ package org.halvern.gateway;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.halvern.formats.Pipeline;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
+import org.halvern.match.merge.MemberBlock;
 import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 
 /**
- * Turns a cohort's members into a reply piece by piece. A large one's pieces are the slices of a
- * heavy job, which takes every core that light queries leave. See journal/lists-under-load.md.
+ * Turns a cohort's members into text piece by piece. A large one's pieces are the slices of light
+ * jobs: behind heavy queries, a reply that has begun could be silent until its client gives it up.
+ * See journal/lists-under-load.md.
  */
 record MemberPieces(Scheduler scheduler) {
-  /** About a millisecond of work. */
-  private static final int PIECE_BYTES = 64 << 10;
+  /** Small blocks are joined up to this, since each piece of an export has its own codes. */
+  private static final int PIECE_BYTES = 32 << 10;
 
   static final int MOST_BYTES_ON_ONE_THREAD = 8 * PIECE_BYTES;
 
-  /** Of an export, which is the dearest form. */
-  private static final int NANOS_PER_BYTE = 50;
+  /** So a reply gives way to cheaper queries, but only to those that come this soon after it. */
+  private static final long COST_NANOS = 100_000_000;
 
   /** One batch is rendered while the last is sent. These bound the text that a slow client pins. */
-  private static final int LEAST_BATCHES = 6;
+  private static final int LEAST_BATCHES = 12;
 
-  private static final int MOST_PIECES_PER_BATCH = 6 * Pipeline.WORKERS;
+  private static final int MOST_PIECES_PER_BATCH = 2 * Pipeline.WORKERS;
 
   interface Renderer<T> {
-    T render(Iterable<Member> members) throws IOException;
+    T render(List<Member> members) throws IOException;
   }
 
   /** The sink gets the same pieces in the same order at every call. None is empty. */
   <T> void send(Findings findings, Renderer<T> renderer, Pipeline.Sink<T> sink) throws IOException {
-    Iterable<Iterable<Member>> pieces = findings.memberPieces(PIECE_BYTES);
-    long bytes = findings.memberBytes();
-    if (bytes <= MOST_BYTES_ON_ONE_THREAD) {
-      for (Iterable<Member> piece : pieces) {
-        sink.accept(renderer.render(piece));
+    List<List<MemberBlock>> pieces = piecesOf(findings);
+    if (findings.memberBytes() <= MOST_BYTES_ON_ONE_THREAD) {
+      for (List<MemberBlock> piece : pieces) {
+        sink.accept(renderer.render(membersOf(piece)));
       }
       return;
     }
-    long costNanos = Math.max(Priority.HEAVY_COST_NANOS, bytes * NANOS_PER_BYTE);
-    Scheduler.Job job = scheduler.job(Priority.aged(0, costNanos), () -> false);
-    // A piece never spans two ranges of patients.
-    long ranges = findings.members().stream().filter(range -> range.size() > 0).count();
-    int batchSize =
-        Math.clamp(Math.max(ranges, bytes / PIECE_BYTES) / LEAST_BATCHES, 1, MOST_PIECES_PER_BATCH);
+    Priority priority = Priority.aged(0, COST_NANOS);
+    int batchSize = Math.clamp(pieces.size() / LEAST_BATCHES, 1, MOST_PIECES_PER_BATCH);
     Pipeline.Sink<List<T>> batchSink =
         batch -> {
           for (T piece : batch) {
@@ -58,21 +56,42 @@ record MemberPieces(Scheduler scheduler) {
         };
     try (var pipeline =
         new Pipeline<>("reply", /* workerCount= */ 1, /* maxSize= */ 1, batchSink)) {
-      for (List<Iterable<Member>> batch : Iterables.partition(pieces, batchSize)) {
-        pipeline.add(1, () -> render(job, batch, renderer));
+      for (List<List<MemberBlock>> batch : Iterables.partition(pieces, batchSize)) {
+        // A job for each batch, since one that has run for long turns heavy.
+        pipeline.add(1, () -> render(scheduler.job(priority, () -> false), batch, renderer));
       }
       pipeline.finish();
     }
   }
 
+  private static List<List<MemberBlock>> piecesOf(Findings findings) {
+    List<List<MemberBlock>> pieces = new ArrayList<>();
+    int bytes = PIECE_BYTES;
+    for (MemberBlock block : findings.memberBlocks()) {
+      if (bytes >= PIECE_BYTES) {
+        pieces.add(new ArrayList<>());
+        bytes = 0;
+      }
+      pieces.getLast().add(block);
+      bytes += block.bytes();
+    }
+    return pieces;
+  }
+
+  private static List<Member> membersOf(List<MemberBlock> piece) {
+    List<Member> members = new ArrayList<>();
+    piece.forEach(block -> members.addAll(block.members()));
+    return members;
+  }
+
   private static <T> List<T> render(
-      Scheduler.Job job, List<Iterable<Member>> batch, Renderer<T> renderer) {
+      Scheduler.Job job, List<List<MemberBlock>> batch, Renderer<T> renderer) {
     var rendered = new AtomicReferenceArray<T>(batch.size());
     job.run(
         batch.size(),
         piece -> {
           try {
-            rendered.set(piece, renderer.render(batch.get(piece)));
+            rendered.set(piece, renderer.render(membersOf(batch.get(piece))));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

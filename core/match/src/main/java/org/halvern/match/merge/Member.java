@@ -1,18 +1,13 @@
 package org.halvern.match.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.AbstractIterator;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.ByteSource;
-import org.halvern.match.wire.Slice;
 import org.halvern.model.Period;
 import org.halvern.model.Times;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A patient of a cohort.
@@ -22,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Members are never compared.
 public record Member(String name, long[] rows) {
-  private static final int COLUMNS = 3;
-  private static final int NUMBERS_PER_ROW = 4;
+  static final int COLUMNS = 3;
 
   /** The earliest start. The plan must have an index. */
   public long index() {
@@ -66,40 +60,6 @@ public record Member(String name, long[] rows) {
         Times.startOfDay(localStart),
         Math.max(start, last),
         Times.startOfDay(Math.max(localStart, localEnd)));
-  }
-
-  /** Cuts what {@link RangeMerge} wrote, without reading it yet. */
-  static List<Iterable<Member>> piecesOf(Slice listed, int bytes) {
-    List<Iterable<Member>> pieces = new ArrayList<>();
-    for (ByteSource in = listed.reader(); in.remaining() > 0; ) {
-      int from = in.position();
-      while (in.remaining() > 0 && in.position() - from < bytes) {
-        in.skip(in.readCount());
-        for (int left = NUMBERS_PER_ROW * in.readCount(); left > 0; left--) {
-          in.readUnsigned();
-        }
-      }
-      pieces.add(allIn(new Slice(listed.array(), from, in.position())));
-    }
-    return pieces;
-  }
-
-  /** Reads it. */
-  static Iterable<Member> allIn(Slice bytes) {
-    return () ->
-        new AbstractIterator<>() {
-          private final ByteSource in = bytes.reader();
-
-          @Override
-          protected @Nullable Member computeNext() {
-            return in.remaining() == 0 ? endOfData() : read(in);
-          }
-        };
-  }
-
-  private static Member read(ByteSource in) {
-    Slice name = in.readSized();
-    return new Member(new String(name.array(), name.from(), name.size(), UTF_8), rowsIn(in));
   }
 
   /** Reads one output of a unit. */

@@ -1,5 +1,6 @@
 package org.halvern.match.wire;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -22,6 +23,11 @@ public record Slice(byte[] array, int from, int to) {
 
   public byte[] toArray() {
     return Arrays.copyOfRange(array, from, to);
+  }
+
+  /** It is not copied. */
+  public ByteBuffer buffer() {
+    return ByteBuffer.wrap(array, from, size());
   }
 
   public ByteSource reader() {

@@ -1,31 +1,23 @@
-package org.halvern.gateway;
+package org.halvern.gateway.zip;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
  * A zip file whose entries may consist of pieces that other threads have deflated. Deflate streams
  * that were flushed and not finished join into one. An entry has only pieces, or none.
  */
-final class PiecedZip extends ZipOutputStream {
-  private static final int LEVEL = Deflater.BEST_SPEED;
+public final class PiecedZip extends ZipOutputStream {
+  /** Some lines of CSV. */
+  public static final class Piece {
+    public final byte[] plain;
+    private final byte[] deflated;
 
-  static final class Piece {
-    final byte[] plain;
-    private final ByteArrayOutputStream deflated;
-
-    Piece(byte[] plain) throws IOException {
+    public Piece(byte[] plain) {
       this.plain = plain;
-      deflated = new ByteArrayOutputStream(plain.length / 2);
-      try (var deflater = new Deflater(LEVEL, /* nowrap= */ true)) {
-        var stream = new DeflaterOutputStream(deflated, deflater, 1 << 16, /* syncFlush= */ true);
-        stream.write(plain);
-        stream.flush();
-      }
+      deflated = LineDeflater.deflate(plain);
     }
   }
 
@@ -36,7 +28,7 @@ final class PiecedZip extends ZipOutputStream {
     long deflatedBytes;
 
     Bypassed() {
-      super(LEVEL, /* nowrap= */ true);
+      super(Deflater.BEST_SPEED, /* nowrap= */ true);
     }
 
     @Override
@@ -67,17 +59,17 @@ final class PiecedZip extends ZipOutputStream {
 
   private final Bypassed deflater = new Bypassed();
 
-  PiecedZip(OutputStream target) {
+  public PiecedZip(OutputStream target) {
     super(target);
     def.end();
     def = deflater;
   }
 
-  void add(Piece piece) throws IOException {
+  public void add(Piece piece) throws IOException {
     deflater.isBypassed = true;
     write(piece.plain); // For the checksum.
-    piece.deflated.writeTo(out);
+    out.write(piece.deflated);
     deflater.plainBytes += piece.plain.length;
-    deflater.deflatedBytes += piece.deflated.size();
+    deflater.deflatedBytes += piece.deflated.length;
   }
 }

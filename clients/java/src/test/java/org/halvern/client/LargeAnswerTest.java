@@ -3,6 +3,12 @@ package org.halvern.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import org.halvern.model.columns.NumberColumn;
+import org.halvern.model.columns.NameColumn;
+import org.halvern.formats.PackedAnswer;
+import java.nio.ByteBuffer;
+import java.io.ByteArrayOutputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -24,6 +30,33 @@ import org.junit.jupiter.api.Timeout;
 class LargeAnswerTest {
   private static final int MEMBERS = 1_000_000;
   private static final String INSTANT = "2024-01-01T00:00:00Z";
+
+  @Test
+  void aPackedAnswerReadsAsItsJsonAndAPartOfItNotAtAll() throws IOException {
+    var out = new ByteArrayOutputStream();
+    var packed = new PackedAnswer.Writer(out, "{\"count\":3,\"members\":[],\"index\":{}}".getBytes(UTF_8));
+    packed.block(
+        ByteBuffer.wrap(new NameColumn("é\"b".getBytes(UTF_8), new int[] {0, 3, 4}).pack()),
+        ByteBuffer.wrap(NumberColumn.pack(new long[] {-1, 60})));
+    packed.block(
+        ByteBuffer.wrap(new NameColumn("c".getBytes(UTF_8), new int[] {0, 1}).pack()),
+        ByteBuffer.wrap(NumberColumn.pack(new long[] {0})));
+    packed.end();
+    byte[] bytes = out.toByteArray();
+
+    JsonNode body = HttpReply.readAnswer(200, new ByteArrayInputStream(bytes)).body();
+
+    assertThat(body.toString())
+        .isEqualTo(
+            """
+            {"count":3,"members":["é\\"","b","c"],"index":{"é\\"":"1969-12-31T23:59:59Z",\
+            "b":"1970-01-01T00:01:00Z","c":"1970-01-01T00:00:00Z"}}""");
+    assertThat(body.at("/index/b").asText()).isEqualTo("1970-01-01T00:01:00Z");
+    for (int length = 1; length < bytes.length; length++) {
+      var part = new ByteArrayInputStream(bytes, 0, length);
+      assertThatIOException().isThrownBy(() -> HttpReply.readAnswer(200, part));
+    }
+  }
 
   @Test
   void aMillionMembersWithTheirIndexAreReadInASmallHeap() throws Exception {

@@ -1,5 +1,10 @@
 package org.halvern.gateway;
 
+import org.halvern.formats.PackedAnswer;
+import java.io.ByteArrayInputStream;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
@@ -375,14 +380,26 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   /** Sends a query to the first gateway. Cancelling the future hangs up. */
   CompletableFuture<Reply> submit(Map<String, Object> body) throws IOException {
-    URI url = config.url(gateway("gateway-1").self()).resolve("/v1/queries");
+    return post("/v1/queries", body, "*/*").thenApply(FakeCluster::reply);
+  }
+
+  CompletableFuture<HttpResponse<byte[]>> post(String path, Map<String, Object> body, String accept) throws IOException {
     HttpRequest request =
-        HttpRequest.newBuilder(url)
+        HttpRequest.newBuilder(config.url(gateway("gateway-1").self()).resolve(path))
             .header("Authorization", "Bearer " + token)
+            .header("Accept", accept)
             .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
             .build();
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(FakeCluster::reply);
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  /** Of a query whose answer has a list. */
+  PackedAnswer packed(Map<String, Object> body) throws IOException {
+    var in = new ByteArrayInputStream(post("/v1/queries", body, PackedAnswer.MEDIA_TYPE).join().body());
+    if (in.read() != PackedAnswer.FIRST_BYTE) {
+      throw new IOException("the answer is not packed");
+    }
+    return PackedAnswer.read(in);
   }
 
   Reply query(Map<String, Object> body) throws IOException {

@@ -2,6 +2,8 @@ package org.halvern.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.halvern.formats.PackedAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -192,12 +194,48 @@ class GatewayTest {
       body.get("index")
           .forEachEntry((name, at) -> index.put(name, Instant.parse(at.asText()).getEpochSecond()));
       assertThat(index).as(query).isEqualTo(expected);
+      assertThat(indexesIn(cluster.packed(Map.of("query", query, "index", true)))).as(query).isEqualTo(expected);
       assertThat(strings(body.get("members"))).containsExactlyInAnyOrderElementsOf(index.keySet());
       assertThat(body.get("count").asInt()).isEqualTo(expected.size());
       assertThat(body.get("attrition").findValues("count").getLast()).isEqualTo(body.get("count"));
     }
     assertThat(shares("merged")).isGreaterThan(20);
     assertThat(cluster.offers).hasPositiveValue();
+  }
+
+  private static Map<String, Long> indexesIn(PackedAnswer answer) {
+    Map<String, Long> indexes = new TreeMap<>();
+    for (PackedAnswer.Block block : answer.blocks()) {
+      for (int i = 0; i < block.names().size(); i++) {
+        assertThat(indexes.put(block.names().get(i), block.indexes()[i])).isNull();
+      }
+    }
+    return indexes;
+  }
+
+  @Test
+  void aPackedAnswerHoldsNoMoreThanItsJsonWould() throws IOException {
+    assertThat(cluster.packed(Map.of("query", QUERY, "members", true, "breakdown", true)).blocks())
+        .isNotEmpty()
+        .allMatch(block -> block.indexes().length == 0);
+    assertThat(textIfPackedIsAccepted(Map.of("query", QUERY))).startsWith("{").endsWith("}");
+
+    cluster.stopSite("b");
+    Map<String, Object> lists = Map.of("query", QUERY, "members", true, "index", true, "timeoutMs", 3000);
+    assertThat(cluster.packed(lists).blocks())
+        .isNotEmpty()
+        .allMatch(block -> block.indexes().length == 0);
+    Principal reader = Principal.permanent("reader", TokenRole.parse("members").orElseThrow());
+    cluster.gateway("gateway-1").http().alsoAccept((_, _) -> Optional.of(reader));
+    cluster.token = "reader";
+    assertThat(textIfPackedIsAccepted(lists))
+        .startsWith("{\"status\":\"incomplete\"")
+        .doesNotContain("certainMembers")
+        .endsWith("}");
+  }
+
+  private String textIfPackedIsAccepted(Map<String, Object> body) throws IOException {
+    return new String(cluster.post("/v1/queries", body, PackedAnswer.MEDIA_TYPE).join().body(), UTF_8);
   }
 
   @Test

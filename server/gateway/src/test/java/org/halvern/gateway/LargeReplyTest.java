@@ -2,6 +2,15 @@ package org.halvern.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.hash.Hashing;
+import java.io.ByteArrayInputStream;
+import java.util.zip.ZipInputStream;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.halvern.node.work.Priority;
+import org.halvern.node.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -55,6 +64,43 @@ class LargeReplyTest {
       assertThat(index).isEqualTo(expected);
       assertThat(body.get("members").valueStream().map(name -> name.asText()).sorted().toList())
           .isEqualTo(expected.keySet().stream().sorted().toList());
+    }
+  }
+
+  /** Its client would take a long silence for a gateway that has lost power. */
+  @Test
+  void anExportGoesOnWhileHeavyQueriesHoldEveryCore(@TempDir Path folder) throws Exception {
+    List<String> expected = new ArrayList<>(List.of("patient,index_date,index_time"));
+    List<SiteEvent> events = new ArrayList<>();
+    for (int i = 0; i < 8 * MemberPieces.MOST_BYTES_ON_ONE_THREAD / 200; i++) {
+      Instant time = Instant.ofEpochSecond(9973L * i);
+      expected.add("\" =\"\"é%0200d\",%.10s,%s".formatted(i, time, time));
+      String name = "=\"é%0200d".formatted(i);
+      events.add(
+          new SiteEvent(
+              FakeCluster.SITES.get(i % 3),
+              new Event("e" + i, 1, false, name, "A", time.getEpochSecond(), Double.NaN, "")));
+    }
+    int cores = Runtime.getRuntime().availableProcessors();
+    var held = new CountDownLatch(cores);
+    var released = new CompletableFuture<Boolean>();
+    try (var cluster =
+        new FakeCluster(folder, new MemorySites(events), FlowSettings.defaults(64 << 20))) {
+      var giant = cluster.gateway("gateway-1").scheduler().job(Priority.aged(0, Priority.HEAVY_COST_NANOS), () -> false);
+      Thread.startVirtualThread(() -> giant.run(cores, _ -> { held.countDown(); released.join(); }));
+      held.await();
+      byte[] file =
+          cluster.post("/v1/cohorts", Map.of("query", "\"A\"", "timeoutMs", 60_000, "waitMs", 60_000), "*/*").get(1, TimeUnit.MINUTES).body();
+
+      var zip = new ZipInputStream(new ByteArrayInputStream(file));
+      zip.getNextEntry();
+      byte[] table = zip.readAllBytes();
+      assertThat(new String(table, UTF_8).lines().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+      zip.getNextEntry();
+      assertThat(Json.MAPPER.readTree(zip).path("tableSha256").asText())
+          .isEqualTo(Hashing.sha256().hashBytes(table).toString());
+    } finally {
+      released.complete(true);
     }
   }
 

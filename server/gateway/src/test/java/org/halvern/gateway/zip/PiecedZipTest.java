@@ -1,4 +1,4 @@
-package org.halvern.gateway;
+package org.halvern.gateway.zip;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -3,6 +3,7 @@ package org.halvern.gateway;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,11 +34,18 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class HeldAnswersTest {
   private static final int PATIENTS = 3000;
-  private static final int NAME_LENGTH = 200;
+  private static final int NAME_BYTES = 200;
+
+  /** All but eight of those. So many distinct bytes each take eight bits in a list of members. */
+  private static final String UNPACKABLE =
+      IntStream.concat(IntStream.rangeClosed('À', 'ð'), IntStream.rangeClosed('!', '~'))
+          .mapToObj(Character::toString)
+          .collect(Collectors.joining());
+
   private static final long HOUR = 3_600_000;
 
   /** Of those whom sites a and b know. */
-  private static final int CERTAIN_BYTES = PATIENTS * 2 / 3 * NAME_LENGTH;
+  private static final int CERTAIN_BYTES = PATIENTS * 2 / 3 * NAME_BYTES;
 
   private static final Map<String, Object> WAITING =
       Map.of("query", "\"A\"", "members", true, "timeoutMs", HOUR, "waitMs", HOUR);
@@ -57,7 +65,7 @@ class HeldAnswersTest {
                             "e" + i,
                             1,
                             false,
-                            ("%0" + NAME_LENGTH + "d").formatted(i),
+                            UNPACKABLE + "%08d".formatted(i),
                             "A",
                             0,
                             Double.NaN,

@@ -48,7 +48,7 @@ paths:
                 explain: {type: boolean, default: false, description: Passed over without the role members.}
       responses:
         "200":
-          description: The exact cohort.
+          description: The exact cohort. If Accept names application/vnd.halvern.answer.v1, as the Java client's does, any answer that lists patients comes in that binary form.
           content: {application/json: {schema: {$ref: "#/components/schemas/Complete"}}}
         "503": {$ref: "#/components/responses/IncompleteOrUnavailable"}
         default: {$ref: "#/components/responses/Error"}

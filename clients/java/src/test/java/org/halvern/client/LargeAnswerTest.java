@@ -2,27 +2,27 @@ package org.halvern.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import org.halvern.model.columns.NumberColumn;
-import org.halvern.model.columns.NameColumn;
-import org.halvern.formats.PackedAnswer;
-import java.nio.ByteBuffer;
-import java.io.ByteArrayOutputStream;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedWriter;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.halvern.formats.PackedAnswer;
+import org.halvern.model.columns.NameColumn;
+import org.halvern.model.columns.NumberColumn;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -34,7 +34,8 @@ class LargeAnswerTest {
   @Test
   void aPackedAnswerReadsAsItsJsonAndAPartOfItNotAtAll() throws IOException {
     var out = new ByteArrayOutputStream();
-    var packed = new PackedAnswer.Writer(out, "{\"count\":3,\"members\":[],\"index\":{}}".getBytes(UTF_8));
+    var packed =
+        new PackedAnswer.Writer(out, "{\"count\":3,\"members\":[],\"index\":{}}".getBytes(UTF_8));
     packed.block(
         ByteBuffer.wrap(new NameColumn("é\"b".getBytes(UTF_8), new int[] {0, 3, 4}).pack()),
         ByteBuffer.wrap(NumberColumn.pack(new long[] {-1, 60})));

@@ -1,16 +1,12 @@
 package org.halvern.gateway;
 
-import org.halvern.formats.PackedAnswer;
-import java.io.ByteArrayInputStream;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -30,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.formats.PackedAnswer;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.FlowSettings;
@@ -383,7 +380,8 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     return post("/v1/queries", body, "*/*").thenApply(FakeCluster::reply);
   }
 
-  CompletableFuture<HttpResponse<byte[]>> post(String path, Map<String, Object> body, String accept) throws IOException {
+  CompletableFuture<HttpResponse<byte[]>> post(String path, Map<String, Object> body, String accept)
+      throws IOException {
     HttpRequest request =
         HttpRequest.newBuilder(config.url(gateway("gateway-1").self()).resolve(path))
             .header("Authorization", "Bearer " + token)
@@ -395,7 +393,8 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   /** Of a query whose answer has a list. */
   PackedAnswer packed(Map<String, Object> body) throws IOException {
-    var in = new ByteArrayInputStream(post("/v1/queries", body, PackedAnswer.MEDIA_TYPE).join().body());
+    var in =
+        new ByteArrayInputStream(post("/v1/queries", body, PackedAnswer.MEDIA_TYPE).join().body());
     if (in.read() != PackedAnswer.FIRST_BYTE) {
       throw new IOException("the answer is not packed");
     }

@@ -1,9 +1,8 @@
 package org.halvern.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.halvern.formats.PackedAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.halvern.formats.PackedAnswer;
 import org.halvern.gateway.FakeCluster.Reply;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.gateway.run.PartService;
@@ -194,7 +194,9 @@ class GatewayTest {
       body.get("index")
           .forEachEntry((name, at) -> index.put(name, Instant.parse(at.asText()).getEpochSecond()));
       assertThat(index).as(query).isEqualTo(expected);
-      assertThat(indexesIn(cluster.packed(Map.of("query", query, "index", true)))).as(query).isEqualTo(expected);
+      assertThat(indexesIn(cluster.packed(Map.of("query", query, "index", true))))
+          .as(query)
+          .isEqualTo(expected);
       assertThat(strings(body.get("members"))).containsExactlyInAnyOrderElementsOf(index.keySet());
       assertThat(body.get("count").asInt()).isEqualTo(expected.size());
       assertThat(body.get("attrition").findValues("count").getLast()).isEqualTo(body.get("count"));
@@ -221,7 +223,8 @@ class GatewayTest {
     assertThat(textIfPackedIsAccepted(Map.of("query", QUERY))).startsWith("{").endsWith("}");
 
     cluster.stopSite("b");
-    Map<String, Object> lists = Map.of("query", QUERY, "members", true, "index", true, "timeoutMs", 3000);
+    Map<String, Object> lists =
+        Map.of("query", QUERY, "members", true, "index", true, "timeoutMs", 3000);
     assertThat(cluster.packed(lists).blocks())
         .isNotEmpty()
         .allMatch(block -> block.indexes().length == 0);
@@ -235,7 +238,8 @@ class GatewayTest {
   }
 
   private String textIfPackedIsAccepted(Map<String, Object> body) throws IOException {
-    return new String(cluster.post("/v1/queries", body, PackedAnswer.MEDIA_TYPE).join().body(), UTF_8);
+    return new String(
+        cluster.post("/v1/queries", body, PackedAnswer.MEDIA_TYPE).join().body(), UTF_8);
   }
 
   @Test

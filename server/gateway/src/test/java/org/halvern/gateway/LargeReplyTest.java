@@ -1,16 +1,10 @@
 package org.halvern.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
-import java.util.zip.ZipInputStream;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.halvern.node.work.Priority;
-import org.halvern.node.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,11 +12,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.zip.ZipInputStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.model.Event;
+import org.halvern.node.http.Json;
+import org.halvern.node.work.Priority;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
@@ -86,16 +86,34 @@ class LargeReplyTest {
     var released = new CompletableFuture<Boolean>();
     try (var cluster =
         new FakeCluster(folder, new MemorySites(events), FlowSettings.defaults(64 << 20))) {
-      var giant = cluster.gateway("gateway-1").scheduler().job(Priority.aged(0, Priority.HEAVY_COST_NANOS), () -> false);
-      Thread.startVirtualThread(() -> giant.run(cores, _ -> { held.countDown(); released.join(); }));
+      var giant =
+          cluster
+              .gateway("gateway-1")
+              .scheduler()
+              .job(Priority.aged(0, Priority.HEAVY_COST_NANOS), () -> false);
+      Thread.startVirtualThread(
+          () ->
+              giant.run(
+                  cores,
+                  _ -> {
+                    held.countDown();
+                    released.join();
+                  }));
       held.await();
       byte[] file =
-          cluster.post("/v1/cohorts", Map.of("query", "\"A\"", "timeoutMs", 60_000, "waitMs", 60_000), "*/*").get(1, TimeUnit.MINUTES).body();
+          cluster
+              .post(
+                  "/v1/cohorts",
+                  Map.of("query", "\"A\"", "timeoutMs", 60_000, "waitMs", 60_000),
+                  "*/*")
+              .get(1, TimeUnit.MINUTES)
+              .body();
 
       var zip = new ZipInputStream(new ByteArrayInputStream(file));
       zip.getNextEntry();
       byte[] table = zip.readAllBytes();
-      assertThat(new String(table, UTF_8).lines().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+      assertThat(new String(table, UTF_8).lines().sorted().toList())
+          .isEqualTo(expected.stream().sorted().toList());
       zip.getNextEntry();
       assertThat(Json.MAPPER.readTree(zip).path("tableSha256").asText())
           .isEqualTo(Hashing.sha256().hashBytes(table).toString());

@@ -2,7 +2,7 @@ package org.halvern.client;
 
 import java.util.Arrays;
 import java.util.List;
-import org.halvern.formats.EventTimes;
+import org.halvern.formats.DayText;
 import org.halvern.formats.PackedAnswer;
 
 /** The members of a {@link PackedAnswer}, numbered through all its blocks. */
@@ -10,8 +10,9 @@ final class PackedMembers {
   private final List<PackedAnswer.Block> blocks;
   private final int[] firsts;
 
-  /** Only a hint, so threads may race for it. */
+  // Only hints, so threads may race for them.
   private int lastBlock;
+  private DayText lastDay = DayText.EPOCH;
 
   PackedMembers(List<PackedAnswer.Block> blocks) {
     this.blocks = blocks;
@@ -32,7 +33,10 @@ final class PackedMembers {
 
   String index(int member) {
     int block = blockOf(member);
-    return EventTimes.format(blocks.get(block).indexes()[member - firsts[block]]);
+    long time = blocks.get(block).indexes()[member - firsts[block]];
+    DayText day = lastDay.at(time);
+    lastDay = day;
+    return day.format(time);
   }
 
   private int blockOf(int member) {

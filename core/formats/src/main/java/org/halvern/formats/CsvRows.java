@@ -3,7 +3,6 @@ package org.halvern.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import org.halvern.model.Times;
 
 /**
  * Lines of CSV in UTF-8, of two cells or more. A library would need a text for every cell, which
@@ -20,11 +19,7 @@ public final class CsvRows {
   private byte[] bytes;
   private int size;
   private int rowStart;
-
-  /** The last date's text, since the next is mostly the same. */
-  private byte[] dateText = EventTimes.formatDate(0).getBytes(UTF_8);
-
-  private long dateStart;
+  private DayText day = DayText.EPOCH;
 
   public CsvRows(int expectedBytes) {
     bytes = new byte[expectedBytes];
@@ -53,7 +48,7 @@ public final class CsvRows {
   /** As {@link EventTimes#format(long)}. */
   public CsvRows time(long time) {
     startCell(dateOf(time));
-    EventTimes.putClock((int) (time - dateStart), bytes, size);
+    EventTimes.putClock((int) (time - day.start), bytes, size);
     size += EventTimes.CLOCK_LENGTH;
     return endCell();
   }
@@ -68,11 +63,8 @@ public final class CsvRows {
   }
 
   private byte[] dateOf(long time) {
-    if (time < dateStart || time >= dateStart + Times.SECONDS_PER_DAY) {
-      dateStart = Times.startOfDay(time);
-      dateText = EventTimes.formatDate(time).getBytes(UTF_8);
-    }
-    return dateText;
+    day = day.at(time);
+    return day.date;
   }
 
   private void startCell(byte[] start) {

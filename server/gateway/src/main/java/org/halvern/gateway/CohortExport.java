@@ -28,6 +28,7 @@ import org.halvern.node.http.StreamedReply;
 record CohortExport(QueryBody query, CohortTable table) {
   private static final int RECORD_VERSION = 1;
   private static final int USUAL_ROW_BYTES = 48;
+  private static final int MOST_UNHASHED_BYTES = 2 << 20;
   private static final List<String> FIELDS =
       List.of(
           "query",
@@ -91,21 +92,33 @@ record CohortExport(QueryBody query, CohortTable table) {
     // Closed only on success: closing writes the index, which would make a part look whole.
     var zip = new PiecedZip(out);
     zip.putNextEntry(new ZipEntry(CohortTable.TABLE_ENTRY));
-    Hasher sha256 = Hashing.sha256().newHasher();
-    Pipeline.Sink<PiecedZip.Piece> sink =
-        piece -> {
-          sha256.putBytes(piece.plain);
-          zip.add(piece);
-        };
+    String tableSha256 = writeTable(zip, answer, pieces);
+    zip.putNextEntry(new ZipEntry(CohortTable.RECORD_ENTRY));
+    writeRecord(zip, answer, exporter, now, tableSha256);
+    zip.close();
+  }
+
+  /** Returns its SHA-256. That costs more than sending, so it has a thread of its own. */
+  private String writeTable(PiecedZip zip, QueryResult answer, MemberPieces pieces)
+      throws IOException {
     boolean hasExits = answer.query().query().cohort().periods().isPresent();
     var header = new CsvRows(USUAL_ROW_BYTES);
     table.header(hasExits).forEach(header::text);
     header.endRow();
-    sink.accept(new PiecedZip.Piece(header.toBytes()));
-    pieces.send(answer.findings(), members -> new PiecedZip.Piece(rowsOf(members, hasExits)), sink);
-    zip.putNextEntry(new ZipEntry(CohortTable.RECORD_ENTRY));
-    writeRecord(zip, answer, exporter, now, sha256.hash().toString());
-    zip.close();
+    Hasher sha256 = Hashing.sha256().newHasher();
+    try (var hashing =
+        new Pipeline<byte[]>("hash", /* workerCount= */ 1, MOST_UNHASHED_BYTES, sha256::putBytes)) {
+      Pipeline.Sink<PiecedZip.Piece> sink =
+          piece -> {
+            hashing.addDone(piece.plain.length, piece.plain);
+            zip.add(piece);
+          };
+      sink.accept(new PiecedZip.Piece(header.toBytes()));
+      pieces.send(
+          answer.findings(), members -> new PiecedZip.Piece(rowsOf(members, hasExits)), sink);
+      hashing.finish();
+    }
+    return sha256.hash().toString();
   }
 
   private byte[] rowsOf(List<Member> members, boolean hasExits) {

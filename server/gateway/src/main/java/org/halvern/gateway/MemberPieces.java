@@ -31,7 +31,7 @@ record MemberPieces(Scheduler scheduler) {
   /** One batch is rendered while the last is sent. These bound the text that a slow client pins. */
   private static final int LEAST_BATCHES = 12;
 
-  private static final int MOST_PIECES_PER_BATCH = 2 * Pipeline.WORKERS;
+  private static final int MOST_PIECES_PER_BATCH = 4 * Pipeline.WORKERS;
 
   interface Renderer<T> {
     T render(List<Member> members) throws IOException;

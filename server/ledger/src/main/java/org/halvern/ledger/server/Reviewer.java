@@ -199,6 +199,10 @@ final class Reviewer implements AutoCloseable {
                       cluster.sites())));
     }
     commit(command);
+    if (machine.epoch() != review.getEpoch()) {
+      // It had no effect, so it must mend no break.
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger was rebuilt during its review");
+    }
   }
 
   private boolean counts(String site, ClusterConfig cluster, Collection<String> expected) {
@@ -225,7 +229,7 @@ final class Reviewer implements AutoCloseable {
       Doubts doubts,
       boolean afterRestart) {
     Review.Builder review =
-        Review.newBuilder().setEpoch(machine.epoch()).addAllConfiguredSites(cluster.sites());
+        Review.newBuilder().setEpoch(doubts.getEpoch()).addAllConfiguredSites(cluster.sites());
     Set<String> forgotten = new TreeSet<>();
     Set<String> vouching = new HashSet<>();
     heard.forEach(

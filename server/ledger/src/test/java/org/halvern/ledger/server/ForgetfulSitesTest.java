@@ -15,12 +15,15 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.halvern.ledger.Snapshots;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.ReadWithdrawals;
+import org.halvern.ledger.wire.Testimony;
+import org.halvern.replication.Seating;
 import org.halvern.testkit.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -181,6 +184,31 @@ class ForgetfulSitesTest {
       rebuild(cluster);
 
       assertThat(missingSites(cluster).has("a")).isFalse();
+    }
+  }
+
+  @Test
+  void aReviewThatARebuildOvertakesBringsNoDoubtBack() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      rollBackAllButTheSilentKeeper(cluster);
+      cluster.heal();
+      await(() -> missingSites(cluster).path("a").asText().equals("forgotten"));
+      String leader = cluster.leader();
+      var asked = new CompletableFuture<Boolean>();
+      var rebuilt = new CompletableFuture<Boolean>();
+      cluster
+          .client("b-1")
+          .testify(
+              () -> Testimony.newBuilder().setCounts(!asked.complete(true) || rebuilt.join()),
+              () -> Seating.NONE);
+
+      asked.join();
+      var reply = cluster.http(leader, "POST", "/v1/admin/rebuild", "{\"voidTokens\": true}");
+      rebuilt.complete(true);
+      assertThat(reply.statusCode()).isEqualTo(200);
+      List.of("a", "b").forEach(site -> cluster.site(site).write());
+
+      assertThat(isInDoubt(cluster)).isFalse();
     }
   }
 

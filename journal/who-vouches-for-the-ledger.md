@@ -94,7 +94,7 @@ A site that lies, or has a stale `cluster.yaml`, can name sites that never were.
 
 An answer in doubt called every site missing, so nobody could tell from it which hospital to ring. The checker's judge and `RebuildLedgerTest` had been loosened to allow that.
 
-**The rule.** No site is asked, as before. `missingSites` names those that the ledger waits for, those that are gone for another reason, and those that the gateway knows to be down. The rest are `withheldSites`, and a note says why. Such an answer has `certainCount` 0, and no other count.
+**The rule.** No site is asked, as before. `missingSites` names those that the ledger waits for, those that are gone for another reason, and those that the gateway knows to be down. The rest are `withheldSites`, and a note says why. Such an answer has `certainCount` 0, and no upper bound.
 
 **Why it is safe.** The snapshot's gone sites are unchanged, and they alone decide who is asked, by queries and by exports. The new list is read only where the answer is written. So no patient is counted, 0 is a true lower bound, and no upper one is given.
 
@@ -102,10 +102,15 @@ An answer in doubt called every site missing, so nobody could tell from it which
 
 | Wish | Why not |
 | --- | --- |
-| A certain member, or the exact `reachableCount` of sites that are not missing | In the first history it counts some patient. Let the act be that patient's withdrawal. The other choice, 0, is untrue in the first history. So the field is left out. |
+| A certain member, or the exact `reachableCount` of sites that are not missing | In the first history it counts some patient. Let the act be that patient's withdrawal. So it is 0, the count over the sites that were read. We first left it out, which broke clients that require it. |
 | Issued tokens work once any half of the sites is heard | Let the act be that token's revocation. Even an empty answer would show it the sites' versions and saved definitions. They get 503. |
 | A query that has none of the silent sites, by `sites` or on an old snapshot, misses none | It would be complete, which fails as the first wish does. It names all of its own sites, as before. |
 
-**The judge** now fails an answer that calls a sound site missing in doubt, even with most sites away, which it excused before it was loosened. Its only exception is the last row. The wider excuse stays for the first two rows alone: `withheldSites`, and refused tokens.
+**The judge** now fails an answer that calls a sound site missing in doubt, even with most sites away, which it excused before it was loosened. Its only exception is the last row. The wider excuse stays for the first two rows alone: `withheldSites`, and refused tokens. With the former it demands that no site was read, that there are no bounds, and that no dead site is among them.
 
 **A site that never started** is now the only one that is named, but its answers are as empty. `DeletedSiteTest` is the history that looks the same, so ending that wait would bring its loss back. [The other waits](pacts-of-the-ledger.md#a-second-look-at-the-waits) stay too.
+
+## A doubt that outlived its rebuild
+
+The checker's seed 9001, with withdrawals and two losses of the ledger, ended with every node serving and every answer empty. A review reads the ledger's doubts, waits for the sites, and only then read the epoch. A rebuild in between gave the old finding that withdrawals may be lost the new epoch, and only a second rebuild cleared it.
+A review now has the epoch of the doubts that it began with, so the ledger ignores it. It is then made again, and mends no break meanwhile. The rebuild itself waits for the sites' lists, so no finding is lost.

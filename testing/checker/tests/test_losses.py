@@ -191,7 +191,7 @@ def a_site_is_withheld_though_half_restarted_only_later(story: Story, planted: b
 @plants(Planted, "hides-a-replica", faults_known=True)
 def a_site_is_withheld_though_half_are_up(story: Story, planted: bool) -> None:
     story.fault("down", GROUPS["ledger"], 1)
-    story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"]), 30)
+    story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"][:2]), 30)
     story.now += 15
     _withhold_site_a(story)
 
@@ -203,15 +203,35 @@ def a_site_is_withheld_just_after_a_restart_though_none_was_down(story: Story, p
     _withhold_site_a(story)
 
 
-@plants(Planted, "hides-a-replica", faults_known=True)
-def a_site_that_is_back_is_called_missing_with_a_silent_one(story: Story, planted: bool) -> None:
+def _ask_in_doubt(story: Story) -> Answer:
     story.fault("down", GROUPS["ledger"] + GROUPS["a"], 1)
     story.fault("down", GROUPS["b"], 30)
     story.now += 15
     _withhold_site_a(story)
+    return story.history.all(Answer)[-1]
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def a_site_that_is_back_is_called_missing_with_a_silent_one(story: Story, planted: bool) -> None:
+    body = _ask_in_doubt(story).body
     if planted:
-        body = story.history.all(Answer)[-1].body
         body["missingSites"] += body.pop("withheldSites")
+
+
+@plants(Planted, "incomplete-says-so", faults_known=True)
+def a_site_is_both_missing_and_withheld(story: Story, planted: bool) -> None:
+    _ask_in_doubt(story).body["withheldSites"] += ["b"] * planted
+
+
+@plants(Planted, "incomplete-bounds", faults_known=True)
+def an_answer_that_asked_no_site_has_an_upper_bound(story: Story, planted: bool) -> None:
+    _ask_in_doubt(story).body.update({"undeterminedCount": 0} if planted else {})
+
+
+@plants(Planted, "incomplete-says-so", faults_known=True)
+def a_dead_site_is_called_withheld(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["a"], 30 if planted else 1)
+    _ask_in_doubt(story)
 
 
 @plants(Planted, "stays-available", faults_known=True)

@@ -176,6 +176,11 @@ class AvailabilityJudge:
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
         if "withheldSites" in answer.body and not self._may_lack_witnesses(answer, self._still_away(answer)):
             yield Finding("hides-a-replica", answer.start, f"{what}, and asked no site, though enough could vouch")
+        since = answer.start - SILENCE_SECONDS - KNOWN_DOWN_SECONDS
+        for site in self._outages.groups.keys() & answer.body.get("withheldSites", []):
+            is_dead = self._outages.down_throughout(site, since, answer.end) == len(self._outages.groups[site])
+            if is_dead and self._outages.sound(answer.node, since, answer.end):
+                yield Finding("incomplete-says-so", answer.start, f"{what}, though {site} was down too")
         for site in answer.body.get("missingSites", []):
             if site not in self._sites or self._may_be_lost(site, answer) or self._may_wait(site, answer):
                 continue

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from math import inf
 
-from ..history import Answer, History, Json, LedgerLoss
+from ..history import Answer, History, Json, LedgerLoss, unread_sites
 from .contents import Contents
 from .counts import least, most, shows
 from .eras import may_lack_a_site
@@ -25,8 +25,12 @@ class IncompleteJudge:
         body, missing, lacks = answer.body, answer.body.get("missingSites", []), self._history.header.lacks
         if not missing or "count" in body or "members" in body:
             yield "incomplete-says-so", f"it has the fields {sorted(body)} and misses {missing}"
-        counts = ["reachableCount"] * (not body.get("withheldSites")) + ["maxCount"] * ("undeterminedCount" in body)
-        due = counts * ("further-counts" not in lacks)
+        if "withheldSites" in body:
+            if sorted(unread_sites(answer)) != sorted(body["snapshot"]["versions"]):
+                yield "incomplete-says-so", f"it misses {missing} and withholds {body['withheldSites']}"
+            if not shows(answer, body["certainCount"], 0) or "undeterminedCount" in body:
+                yield "incomplete-bounds", "it has bounds, though it asked no site"
+        due = ["reachableCount", *["maxCount"] * ("undeterminedCount" in body)] * ("further-counts" not in lacks)
         if lacking := {*due, *["canBeFinished"] * ("can-be-finished" not in lacks)} - set(body):
             yield "incomplete-says-so", f"it lacks {sorted(lacking)}"
         if body.get("canBeFinished") and "lostSites" in body:
@@ -39,7 +43,7 @@ class IncompleteJudge:
         if "maxCount" in body and "undeterminedCount" not in body:
             yield "incomplete-bounds", f"it gives an upper bound, though {missing} may know anyone"
         for loss in self._history.all(LedgerLoss):
-            silent = [site for site in missing if answer.end < loss.silent_until.get(site, -inf)]
+            silent = [site for site in unread_sites(answer) if answer.end < loss.silent_until.get(site, -inf)]
             if silent and loss.applied < answer.start and not answer.asked_snapshot:
                 yield from (("incomplete-bounds", detail) for detail in self._check_after_loss(answer, loss, silent))
 
@@ -54,6 +58,8 @@ class IncompleteJudge:
         body = answer.body
         if "undeterminedCount" in body:
             yield f"it gives an upper bound, though {silent} may know anyone"
+        if unnamed := set(silent) - set(body["missingSites"]):
+            yield f"it does not miss {sorted(unnamed)}, which are silent since the loss"
         completed = {
             fate.write.correction
             for site in silent
@@ -85,7 +91,7 @@ class IncompleteJudge:
         if "maxCount" in body and not (len(exact) <= most(body["maxCount"]) and least(body["maxCount"]) <= upper):
             yield f"maxCount {body['maxCount']}; the cohort has {len(exact)}, and the other bounds allow {upper}"
         if "reachableCount" in body:
-            reachable = len(self._contents.cohort(tree, without=sorted(body["missingSites"])))
+            reachable = len(self._contents.cohort(tree, without=sorted(unread_sites(answer))))
             if not shows(answer, body["reachableCount"], reachable):
                 yield f"reachableCount {body['reachableCount']}, and brute force finds {reachable}"
 

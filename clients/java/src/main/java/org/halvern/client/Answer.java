@@ -95,10 +95,7 @@ public sealed interface Answer {
       return exact(body, "maxCount");
     }
 
-    /**
-     * The count by the events of the sites that answered. It is not the cohort's, nor a bound. Only
-     * if there are no {@link #withheldSites}.
-     */
+    /** The count by the events of the sites that answered. It is not the cohort's, nor a bound. */
     public long reachableCount() {
       return exact(body, "reachableCount");
     }

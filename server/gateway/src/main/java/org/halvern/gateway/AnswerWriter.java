@@ -131,9 +131,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
       count("undeterminedCount", bounds.undetermined());
       count("maxCount", bounds.most());
     }
-    if (!withholds) {
-      count("reachableCount", disclosure().count(tallies.cohort()));
-    }
+    count("reachableCount", disclosure().count(tallies.cohort()));
     context(AnswerNotes.of(request, answer, asker));
   }
 

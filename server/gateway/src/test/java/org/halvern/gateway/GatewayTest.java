@@ -372,9 +372,8 @@ class GatewayTest {
     assertThat(strings(body.get("missingSites"))).containsExactly("b");
     assertThat(strings(body.get("withheldSites"))).containsExactly("a", "c");
     assertThat(strings(body.get("certainMembers"))).isEmpty();
-    assertThat(body.fieldNames())
-        .toIterable()
-        .doesNotContain("reachableCount", "maxCount", "undeterminedCount");
+    assertThat(body.get("reachableCount").asInt()).isZero();
+    assertThat(body.fieldNames()).toIterable().doesNotContain("maxCount", "undeterminedCount");
 
     JsonNode chosen =
         cluster.query(Map.of("query", QUERY, "sites", List.of("a"), "snapshot", id)).body();

@@ -1329,13 +1329,13 @@ components:
     Incomplete:
       type: object
       description: The exact count is from certainCount to maxCount. That and undeterminedCount are absent if a missing site may know anyone, as after a restart or a rebuild of the ledger.
-      required: [status, missingSites, canBeFinished, certainCount, notes, reading, snapshot, stats]
+      required: [status, missingSites, canBeFinished, certainCount, reachableCount, notes, reading, snapshot, stats]
       properties:
         status: {const: incomplete}
         missingSites: {$ref: "#/components/schemas/Texts"}
         canBeFinished: {type: boolean, description: "True if the query should be asked again on this snapshot once the missing sites are back, and false if it needs a new one."}
         lostSites: {$ref: "#/components/schemas/Texts", description: "Present if some of the missing sites were retired, or have lost their version, so that the answer can never be finished."}
-        withheldSites: {$ref: "#/components/schemas/Texts", description: "Present if the other sites were not asked, since a missing one may be the last to know of a withdrawal. There is then no reachableCount."}
+        withheldSites: {$ref: "#/components/schemas/Texts", description: "Present if the other sites were not asked, since a missing one may be the last to know of a withdrawal. Then reachableCount is over no site."}
         certainCount: {$ref: "#/components/schemas/Count"}
         undeterminedCount: {$ref: "#/components/schemas/Count"}
         maxCount: {$ref: "#/components/schemas/Count"}

@@ -162,7 +162,7 @@ export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
       element("dt", "", "and at most"),
       element("dd", "", maxCount === undefined ? "any number" : shown(maxCount)),
     ),
-    reachableCount !== undefined &&
+    !answer.withheldSites &&
       element(
         "p",
         "hint reachable",

@@ -74,7 +74,8 @@ export interface Incomplete {
   sites?: string[];
   certainCount: Count;
   maxCount?: Count;
-  reachableCount?: Count;
+  reachableCount: Count;
+  withheldSites?: string[];
   blurred?: boolean;
   snapshot: Snapshot;
 }

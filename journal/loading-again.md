@@ -62,3 +62,15 @@ One run on a 32-core machine busy with other work, with three replicas and an ev
 | `unload` | 7 s | | |
 
 Beside the replace, the slowest of 2,124 writes took 216 ms, and of as many queries 81 ms. A refresh whose patients come in no order reads two pages for each event, and is several times slower.
+
+## Where an OMOP replacement spends its time
+
+One run each of 3.1 million generated rows, into one replica, with a profiler on. The 8 cores were shared with other work, so only the CPU times say much.
+
+| Seconds | Wall | The command's CPU | The replica's CPU |
+| --- | --- | --- | --- |
+| First load | 48 | 83 | 58 |
+| `--replace`, 9,942 rows gone | 43 | 86 | 82 |
+| `--replace`, those rows back | 48 | 85 | 72 |
+
+The gap is at the site, where comparing takes 84% of the samples: it looks each event up by id and decodes the stored one, tags and all. Sending only the patients whose rows changed would spare most of that. It is not built.

@@ -23,3 +23,5 @@ OMOP, MEDS and Synthea have no merges, and their rows name a patient in one way 
 
 - One seed of 400 lost an event. A record was merged into an erased one, lost its birth with the purge, and was parted again. Its next resource with an age was skipped with no stop. That load now stops and asks for the Patient.
 - In one seed of 150, a second purge dropped the mark of a replaced resource under an identifier that another patient shared. Such marks hold an id and a version, and now stay.
+
+After these mends, 300 and 100 new seeds passed. If merges are followed past an erased record, three of `MergeModelTest`'s nine usual seeds fail.

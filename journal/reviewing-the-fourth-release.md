@@ -14,6 +14,8 @@ All pass with their change.
 
 ## Erased patients in FHIR deltas
 
+All three were [mended later](merges-of-erased-records.md).
+
 - **A member is missed.** A is merged into B, and B is erased and later merged into C. A new resource of B then counts for C. One of A does not. This is open.
 - **A needless stop.** A delta that names an erased patient by identifier, or dates their resource by age, stops and saves nothing. This is open.
 - **An erased id that was merged away** leaves the cohort right. By the code it stays in the kept rows. Our test failed before it looked there, since it expected one run of rows and found two.

@@ -78,4 +78,4 @@ The command can leave a merged record's resources out by itself. It only has to 
 The hash also replaces the id in other patients' `seealso` links and in a kept deletion of the Patient, which our search had not covered.
 Reading the code showed one more hole: a link may name a record by an identifier, and the purge dropped the Patient that had it. Both records of a merge now keep their hashed identifiers. `ErasedKeptRowsTest` has all four kinds of link.
 
-If the erased record is itself later merged into a third, a record that links to it stays out until it is sent again.
+An erased record that is itself merged into a third [needed another rule](merges-of-erased-records.md).

@@ -21,34 +21,23 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final List<String> CHEAPER_COMPILATION =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
-  private static final String EARLY = "CompileThresholdScaling,%s*::*,0.1";
+  /**
+   * Much code runs once a call, and by default stays unoptimized for thousands of queries. No
+   * package gets thresholds of its own: the JVM would match every pattern against every queued
+   * method, each time that it picks one (journal/what-the-compilers-did.md).
+   */
+  private static final List<String> EARLY_OPTIMIZATION =
+      List.of(
+          "-XX:Tier4InvocationThreshold=500",
+          "-XX:Tier4MinInvocationThreshold=60",
+          "-XX:Tier4CompileThreshold=1500");
 
   /** The optimizing compiler gives up at once, and the method is compiled without profiling. */
-  private static final String NEVER_OPTIMIZED = "MaxNodeLimit,%s*::*,1";
-
-  /**
-   * The code that a query's call runs. Much of it runs once a call, and by default stays
-   * unoptimized for thousands of queries. Compiling all code sooner would double a start's CPU.
-   */
-  private static final List<String> COMPILED_EARLY =
-      List.of(
-          "org.halvern.match.",
-          "org.halvern.model.",
-          "org.halvern.node.rpc.",
-          "org.halvern.node.summaries.",
-          "org.halvern.node.work.",
-          "org.halvern.site.query.",
-          "org.halvern.storage.",
-          "com.github.benmanes.",
-          "com.google.common.",
-          "com.google.protobuf.",
-          "java.util.concurrent.",
-          "java.util.stream.",
-          "sun.nio.ch.");
+  private static final String NEVER_OPTIMIZED = "-XX:CompileCommand=MaxNodeLimit,%s*::*,1";
 
   /**
    * What a replica runs once for each write. It runs from cold caches, where optimized code is no
-   * faster, so it gets plain code early and is never optimized (journal/cost-of-a-write.md).
+   * faster, so it gets plain code and is never optimized (journal/cost-of-a-write.md).
    */
   private static final List<String> COMPILED_PLAINLY =
       List.of(
@@ -116,22 +105,18 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
     options.add("-XX:CompileCommand=quiet");
-    if (nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
-      options.addAll(compileCommands(EARLY, COMPILED_EARLY));
+    if (node.role() != Role.LEDGER
+        && nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
+      options.addAll(EARLY_OPTIMIZATION);
     }
     if (node.role() == Role.SITE) {
-      options.addAll(compileCommands(EARLY, COMPILED_PLAINLY));
-      options.addAll(compileCommands(NEVER_OPTIMIZED, COMPILED_PLAINLY));
+      COMPILED_PLAINLY.forEach(name -> options.add(NEVER_OPTIMIZED.formatted(name)));
     }
     // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))
         .forEach(options::add);
     return options;
-  }
-
-  private static List<String> compileCommands(String command, List<String> packages) {
-    return packages.stream().map(name -> "-XX:CompileCommand=" + command.formatted(name)).toList();
   }
 
   /**

@@ -34,23 +34,19 @@ public final class LatestEvents {
   /** Minus {@link Times#FOREVER} if there is none. */
   public long latestTime(VersionLayers layers, long now) {
     long until = Times.startOfFuture(now);
-    long[] latest = {-FOREVER};
+    long latest = -FOREVER;
     for (SegmentView view :
         layers.segments.stream()
             .sorted(Comparator.comparingLong(each -> -each.segment.moments.latestTime))
             .toList()) {
-      if (view.segment.moments.latestTime > latest[0]) {
-        latest[0] = Math.max(latest[0], latestIn(view, until));
+      if (view.segment.moments.latestTime > latest) {
+        latest = Math.max(latest, latestIn(view, until));
       }
     }
     for (TailView tail : layers.tails) {
-      if (tail.layer().tail().latestTime() > latest[0]) {
-        tail.forEachLive(
-            CodeRange.EVERY_CODE,
-            row -> latest[0] = Math.max(latest[0], row.time() < until ? row.time() : -FOREVER));
-      }
+      latest = Math.max(latest, tail.latestTimeBefore(until));
     }
-    return latest[0];
+    return latest;
   }
 
   private long latestIn(SegmentView view, long until) {

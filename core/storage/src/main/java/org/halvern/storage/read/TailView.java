@@ -21,6 +21,7 @@ import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Tail;
 import org.halvern.storage.state.TailConcepts;
 import org.halvern.storage.state.Visibility;
+import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** A tail at one version. */
@@ -39,6 +40,25 @@ public record TailView(Layer layer, Visibility visibility) {
                 action.accept(row);
               }
             });
+  }
+
+  /** Of the live events, or minus {@link Times#FOREVER}. Its first look usually settles it. */
+  long latestTimeBefore(long until) {
+    long latest = -Times.FOREVER;
+    for (int number = layer.rows() - 1; number >= 0; number--) {
+      Tail.Row row = layer.tail().row(number);
+      if (row.latestSoFar.time() <= latest || isEventBefore(row.latestSoFar, until)) {
+        return Math.max(latest, row.latestSoFar.time());
+      }
+      if (row.time() > latest && isEventBefore(row, until)) {
+        latest = row.time();
+      }
+    }
+    return latest;
+  }
+
+  private boolean isEventBefore(Tail.Row row, long until) {
+    return row.time() < until && !row.code().isEmpty() && isLive(row);
   }
 
   void forEachAccepted(CodeFilter selector, Consumer<Content> action) {

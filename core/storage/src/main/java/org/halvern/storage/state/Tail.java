@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
-import org.halvern.model.Times;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.read.CodeRange;
 import org.halvern.storage.segment.ConceptTags;
@@ -35,6 +34,10 @@ public final class Tail extends RowSource {
     public final long revision;
     public final long born;
     public final int patient;
+
+    /** The one with the latest time, of this row and all before it. It may be dead. */
+    public final Row latestSoFar;
+
     private final Content bare;
     private final @Nullable PackedTexts texts;
     private @Nullable Row previousOfCode;
@@ -48,7 +51,8 @@ public final class Tail extends RowSource {
         long born,
         int patient,
         Content bare,
-        @Nullable PackedTexts texts) {
+        @Nullable PackedTexts texts,
+        @Nullable Row latestBefore) {
       this.number = number;
       this.id = id;
       this.revision = revision;
@@ -56,6 +60,7 @@ public final class Tail extends RowSource {
       this.patient = patient;
       this.bare = bare;
       this.texts = texts;
+      latestSoFar = latestBefore != null && latestBefore.time() > bare.time() ? latestBefore : this;
     }
 
     public String code() {
@@ -93,7 +98,6 @@ public final class Tail extends RowSource {
   private int size;
   private long heapBytes;
   private int lastPatient;
-  private volatile long latestTime = -Times.FOREVER;
 
   /**
    * Returns the new row's number.
@@ -110,15 +114,13 @@ public final class Tail extends RowSource {
       int eventBytes) {
     heapBytes += eventBytes;
     lastPatient = content.isRetraction() ? lastPatient : content.patient();
-    var row = new Row(size, id, revision, born, lastPatient, content, texts);
+    Row latest = size == 0 ? null : rows[size - 1].latestSoFar;
+    var row = new Row(size, id, revision, born, lastPatient, content, texts, latest);
     byte[] code = content.code().getBytes(UTF_8);
     row.previousOfCode = newestOfCode.get(code);
     row.previousOfId = newestOfId.get(id);
     if (size == rows.length) {
       rows = Arrays.copyOf(rows, 2 * size);
-    }
-    if (!content.isRetraction() && content.time() > latestTime) {
-      latestTime = content.time();
     }
     sources.add(content.details().source());
     rows[size] = row;
@@ -130,11 +132,6 @@ public final class Tail extends RowSource {
   /** As if no row were packed. Only for the thread that appends. */
   public long heapBytes() {
     return heapBytes;
-  }
-
-  /** Of any row so far. */
-  public long latestTime() {
-    return latestTime;
   }
 
   public Row row(int number) {

@@ -54,3 +54,11 @@ That harness has no tail of live writes. A profile of real nodes under writes, w
 - Every query asks each site for its latest event, and a tail always has it. All its rows were walked, code by code. Each row now points to the latest so far, which is nearly always live. If it is not, the rows after it are passed by number.
 - A selector's rows in the tail were sorted by comparing objects. Patients are now sorted as numbers.
 - Not of the tail: `Summarizer.decide` ran a stream for each patient. It was about 0.5% of wide queries and 1% of everyday ones, and was not timed apart.
+
+| `experiments/query-path/TailCosts.java`, about 9,000 rows, in turns on an idle machine; µs | Before | After |
+| --- | --- | --- |
+| The latest event | 269, 246, 258 | 2.8, 3.4, 3.1 |
+| A selector of a tenth of the rows | 225, 215, 219 | 146, 153, 152 |
+| One of all rows | 2,388, 2,322, 2,331 | 1,346, 1,422, 1,410 |
+
+The answers' hashes were equal. The two had 5% of that profile's samples in our code. Their cost does not grow with a site, so at full size we expect 1 or 2%.

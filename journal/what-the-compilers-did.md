@@ -30,3 +30,33 @@ The JVM's own thresholds are cheapest over these 950 queries. But a replica live
 | That, with the plain compiler's thresholds 2.5 to 5 times higher | 49 | 50 |
 
 Neither is outside the noise, so neither was kept. The first is `experiments/fixed-cost/rehearsed-warm-up.patch`.
+
+## The gain
+
+The builds took turns on an idle machine of 32 cores, with `bench/turn` as in [the benchmarks](../docs/benchmarks.md#on-one-machine), but without its load and its queries under writes. The later build also has [three small changes](the-last-look-at-wide-queries.md#what-only-live-writes-show), of which two need live writes. Each run checked 20 answers.
+
+| ms | `727a887e` | With no patterns |
+| --- | --- | --- |
+| Restarting the 12 sites | 18,212, 18,478, 17,831 | 7,940, 7,620, 7,459 |
+| CPU of a count | 490, 505, 543 | **501**, 412, 389 |
+| CPU of the page's request | 1,078, 1,163, 1,141 | 880, 764, 754 |
+| The mix's p99 | 235, 238, 249 | 177, 184, 175 |
+| Everyday p50 | 61, 60, 61 | **64**, 53, 52 |
+| A write's p50 | 42, 41, 40 | **43, 44, 43** |
+| Cores for writes | 6.3, 6.1, 6.1 | 5.9, 6.0, 5.7 |
+| The whole run, core-seconds | 1,314, 1,274, 1,270 | 893, 868, 866 |
+
+The code of writes now gets its plain code later, which may be their 2 ms.
+
+## A starved node is no colder
+
+The warm-up is unchanged, but leaves less code compiled, and [a cold node once refused queries](bugs/starved-node-serves-cold.md). So the five nodes restarted on two busy cores, and were at once asked 75 everyday queries in 15 s, with a deadline of 4 s. None was refused in any run. The fault checker itself did not run.
+
+| Two runs each | Until serving, s: before; after | The slowest query, ms: before; after |
+| --- | --- | --- |
+| Both compilers | 32, 35; 26, 27 | 639, 848; 558, 633 |
+| The plain one alone | 20, 20; 18, 19 | 373, 369; 351, **489** |
+
+## What is left
+
+The first version still restarts sooner, and has no warm-up. Compilers are still half of a start's CPU, and two thirds of the first 150 queries'. Java 25's cache holds no machine code of ours, so every node compiles the same methods for itself.

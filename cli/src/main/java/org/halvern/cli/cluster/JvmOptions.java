@@ -32,9 +32,6 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
           "-XX:Tier4MinInvocationThreshold=60",
           "-XX:Tier4CompileThreshold=1500");
 
-  /** The optimizing compiler gives up at once, and the method is compiled without profiling. */
-  private static final String NEVER_OPTIMIZED = "-XX:CompileCommand=MaxNodeLimit,%s*::*,1";
-
   /**
    * What a replica runs once for each write. It runs from cold caches, where optimized code is no
    * faster, so it gets plain code and is never optimized (journal/cost-of-a-write.md).
@@ -110,7 +107,10 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
       options.addAll(EARLY_OPTIMIZATION);
     }
     if (node.role() == Role.SITE) {
-      COMPILED_PLAINLY.forEach(name -> options.add(NEVER_OPTIMIZED.formatted(name)));
+      for (String name : COMPILED_PLAINLY) {
+        // The optimizing compiler gives up at once, and the method is compiled without profiling.
+        options.add("-XX:CompileCommand=MaxNodeLimit," + name + "*::*,1");
+      }
     }
     // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

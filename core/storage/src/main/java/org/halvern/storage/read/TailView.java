@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Cancellation;
 import org.halvern.model.NewerTags;
+import org.halvern.model.Times;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.state.Content;
@@ -21,7 +22,6 @@ import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Tail;
 import org.halvern.storage.state.TailConcepts;
 import org.halvern.storage.state.Visibility;
-import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** A tail at one version. */

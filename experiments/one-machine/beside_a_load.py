@@ -20,8 +20,8 @@ from pathlib import Path
 launcher, folder, first_port = sys.argv[1], Path(sys.argv[2]), sys.argv[3]
 NODE_CORES, CLIENT_CORES = os.environ.get("NODE_CORES", "0-7"), os.environ.get("CLIENT_CORES", "8-15")
 MILLIONS, SPAN = int(os.environ.get("MILLIONS", "100")), int(os.environ.get("SPAN", "40"))
-SECONDS_A_MILLION = float(os.environ.get("SECONDS_A_MILLION", "1.2"))
-PATIENTS_A_MILLION, PARTS = 2000, 10
+SECONDS_A_MILLION = float(os.environ.get("SECONDS_A_MILLION", "2"))
+PATIENTS_A_MILLION, PARTS, START_SECONDS = 2000, 10, 3
 PAUSE = re.compile(r"\[(\d+)ms\].*Safepoint \"(\w+)\".*?Total: (\d+) ns")
 filled, cluster, rows = folder / "filled", folder / "cluster", folder / "load.csv"
 syncs: list[tuple[float, float]] = []
@@ -84,9 +84,13 @@ def quantiles(values: list[float], *places: float) -> str:
     return " ".join(f"{sorted(values)[round(at * (len(values) - 1))]:.0f}" for at in places)
 
 
-def report(name: str, began: float, seconds: float) -> None:
-    with (folder / f"{name}.csv").open(newline="") as file:
-        asked = [row for row in csv.DictReader(file) if float(row["dueMillis"]) < 1000 * seconds]
+def report(name: str, began: float, first: float, last: float) -> None:
+    """Of the queries that were due between these seconds of the timed run."""
+    with (folder / "timed.csv").open(newline="") as file:
+        asked = [row for row in csv.DictReader(file) if first <= float(row["dueMillis"]) / 1000 < last]
+    began, seconds = began + first, last - first
+    if len(asked) < 100:
+        return
     times = [float("inf" if row["status"] == "refused" else row["millis"]) for row in asked]
     print(f"{name}: {len(asked)} in {seconds:.0f} s, p50 p90 p99 most {quantiles(times, 0.5, 0.9, 0.99, 1)}")
     slowest = sorted(asked, key=lambda row: float(row["millis"]))[-len(asked) // 50 :]
@@ -106,32 +110,29 @@ def report(name: str, began: float, seconds: float) -> None:
     print(flush=True)
 
 
-def alone(name: str) -> None:
-    began = time.time()
-    finish(queries(name, SPAN))
-    report(name, began, SPAN)
-
-
 folder.mkdir(parents=True, exist_ok=True)
 try:
     if not filled.exists():
         fill()
     if SPAN:
+        shutil.rmtree(cluster, ignore_errors=True)
         shutil.copytree(filled, cluster)
         os.sync()
         finish(start(NODE_CORES, "up"))
         threading.Thread(target=keep_syncing, daemon=True).start()
         finish(queries("warm-up", SPAN, 150_000))
-        alone("before")
-        began = time.time()
-        beside = queries("beside it", MILLIONS * SECONDS_A_MILLION)
+        seconds = SPAN + MILLIONS * SECONDS_A_MILLION
+        began = time.time() + START_SECONDS
+        asking = queries("timed", seconds)
+        time.sleep(START_SECONDS + SPAN)
         finish(start(CLIENT_CORES, "load", "--site", "a", rows))
-        loading = time.time() - began
-        finish(beside)
-        report("beside it", began, min(loading, MILLIONS * SECONDS_A_MILLION))
-        print(f"The load took {loading:.0f} s")
-        alone("after")
+        loaded = time.time() - began
+        finish(asking)
+        report("before", began, 0, SPAN)
+        report("beside", began, SPAN, min(loaded, seconds))
+        report("after", began, loaded, seconds)
+        print(f"The load took {loaded - SPAN:.0f} s")
 finally:
     if cluster.exists():
         finish(start(CLIENT_CORES, "down"))
-        shutil.rmtree(cluster)
+        shutil.rmtree(cluster / "data")

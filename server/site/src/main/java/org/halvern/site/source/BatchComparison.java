@@ -146,6 +146,11 @@ final class BatchComparison {
    */
   void compare(Event event, boolean isOnlyKept) {
     Optional<Row> stored = findOwnId(event.id());
+    if (stored.isEmpty()) {
+      // Most rows are new, and each lambda below would be garbage for each of them.
+      addNew(event, isOnlyKept);
+      return;
+    }
     stored
         .filter(row -> !request.isDataSet() && request.removesRows())
         .filter(row -> event.revision() >= row.event().revision())
@@ -159,8 +164,7 @@ final class BatchComparison {
           .ifPresent(old -> hold(Hold.of(event), old));
     }
     if (found.isEmpty()) {
-      add(request.holdsRows() ? asCorrection(event) : event);
-      shared.changedRows.noteNew(event, isOnlyKept);
+      addNew(event, isOnlyKept);
     } else if (!isOwn(found.get())) {
       compareByRevision(event, found.get().event());
     } else if (found.get().event().equals(event)) {
@@ -176,6 +180,11 @@ final class BatchComparison {
     } else {
       compareByRevision(event, found.get().event());
     }
+  }
+
+  private void addNew(Event event, boolean isOnlyKept) {
+    add(request.holdsRows() ? asCorrection(event) : event);
+    shared.changedRows.noteNew(event, isOnlyKept);
   }
 
   private void compareByRevision(Event event, Event stored) {

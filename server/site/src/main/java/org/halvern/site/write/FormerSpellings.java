@@ -74,6 +74,9 @@ public final class FormerSpellings {
           if (row == null) {
             return null;
           } else if (!FormerReadings.isHint(row)) {
+            if (hints.isEmpty()) {
+              return asStored(row);
+            }
             chosen.addAll(choose(row, formerIdsOf(row, hints)));
             hints.clear();
           } else if (hints.size() < MAX_HINTS) {

@@ -28,7 +28,7 @@ final class CommandQueue {
   static final int URGENT_IN_FLIGHT = 3;
 
   private static final Duration GATHERING =
-      Duration.ofMillis(Integer.getInteger("halvern.ledger.gatherMillis", 15));
+      Duration.ofMillis(Integer.getInteger("halvern.ledger.gatherMillis", 25));
   private static final Duration PROPOSE_TIMEOUT = Duration.ofSeconds(4);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final int MAX_BATCH_BYTES = 2 << 20;

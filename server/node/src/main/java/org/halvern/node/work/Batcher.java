@@ -27,8 +27,8 @@ public final class Batcher<I, O> {
    * @param inFlight how many batches may be under way at once
    * @param fullWeight a batch takes no further item once it weighs this much
    * @param worthwhileWeight a batch this heavy does not wait for more
-   * @param gathering the longest that an item waits for others. One batch fewer is taken to be
-   *     worth twice that, added up over its items
+   * @param gathering the waiting, added up over callers, that one batch fewer is worth. Nobody
+   *     waits longer
    * @param queuedWeight an item that would make the queue heavier than this is refused
    */
   public record Limits(
@@ -67,7 +67,7 @@ public final class Batcher<I, O> {
   public Batcher(Limits limits, Function<List<I>, List<O>> send) {
     this.limits = limits;
     this.send = send;
-    company = new Company(limits.gathering().multipliedBy(2));
+    company = new Company(limits.gathering());
   }
 
   /** Submits an item and waits for its result. */

@@ -55,7 +55,7 @@ public final class EventWriter {
           Reporter.MAX_IN_FLIGHT - 1,
           1 << 20,
           8 * REQUEST_WEIGHT_BYTES,
-          Duration.ofMillis(Integer.getInteger("halvern.site.gatherMillis", 75)),
+          Duration.ofMillis(Integer.getInteger("halvern.site.gatherMillis", 90)),
           Batcher.UNLIMITED);
 
   /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */

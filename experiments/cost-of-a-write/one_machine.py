@@ -5,6 +5,7 @@ A proxy puts the ledger 40 ms from the sites. The client is beside them, so add 
 
 import asyncio
 import contextlib
+import os
 import re
 import subprocess
 import sys
@@ -14,7 +15,8 @@ import time
 from pathlib import Path
 
 ONE_WAY_SECONDS = 0.02
-WARM_UP_SECONDS = 30
+WARM_UP_SECONDS = int(os.environ.get("WARM_UP", "30"))
+IDLE_SECONDS = 10
 FRONT = "127.0.0.2"
 halvern, sites, seconds, first_port = sys.argv[1], int(sys.argv[2]), sys.argv[3], sys.argv[4]
 loop = asyncio.new_event_loop()
@@ -59,6 +61,10 @@ with tempfile.TemporaryDirectory() as folder:
     def run(*words):
         subprocess.run(command(*words), check=True, stdout=subprocess.DEVNULL)
 
+    def threads_over(span):
+        meter = [sys.executable, Path(__file__).with_name("wakeups.py"), str(span), *Path(folder).glob("run/*.pid")]
+        return subprocess.run(meter, check=True, capture_output=True, text=True).stdout
+
     try:
         start = time.monotonic()
         names = ",".join(f"site-{number + 1:02}" for number in range(sites))
@@ -71,8 +77,7 @@ with tempfile.TemporaryDirectory() as folder:
         rate = ["--mode", "writes", "--writes-per-second", 5000 * sites // 60, "--already-warm"]
         with subprocess.Popen(command("bench", *rate, "--warm-up", WARM_UP_SECONDS, "--seconds", seconds)):
             time.sleep(WARM_UP_SECONDS)
-            meter = [sys.executable, Path(__file__).with_name("wakeups.py"), seconds, *Path(folder).glob("run/*.pid")]
-            threads = subprocess.run(meter, check=True, capture_output=True, text=True).stdout
-        print(f"{threads}The first up took {up_seconds:.1f} s")
+            busy = threads_over(seconds)
+        print(f"{busy}Idle: {threads_over(IDLE_SECONDS)}The first up took {up_seconds:.1f} s")
     finally:
         run("down")

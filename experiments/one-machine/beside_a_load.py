@@ -21,7 +21,7 @@ launcher, folder, first_port = sys.argv[1], Path(sys.argv[2]), sys.argv[3]
 NODE_CORES, CLIENT_CORES = os.environ.get("NODE_CORES", "0-7"), os.environ.get("CLIENT_CORES", "8-15")
 MILLIONS, SPAN = int(os.environ.get("MILLIONS", "100")), int(os.environ.get("SPAN", "40"))
 SECONDS_A_MILLION = float(os.environ.get("SECONDS_A_MILLION", "2"))
-PATIENTS_A_MILLION, PARTS, START_SECONDS = 2000, 10, 3
+PATIENTS_A_MILLION, PARTS, START_SECONDS, COLD_CLIENT_SECONDS = 2000, 10, 3, 4
 PAUSE = re.compile(r"\[(\d+)ms\].*Safepoint \"(\w+)\".*?Total: (\d+) ns")
 filled, cluster, rows = folder / "filled", folder / "cluster", folder / "load.csv"
 syncs: list[tuple[float, float]] = []
@@ -128,7 +128,7 @@ try:
         finish(start(CLIENT_CORES, "load", "--site", "a", rows))
         loaded = time.time() - began
         finish(asking)
-        report("before", began, 0, SPAN)
+        report("before", began, COLD_CLIENT_SECONDS, SPAN)
         report("beside", began, SPAN, min(loaded, seconds))
         report("after", began, loaded, seconds)
         print(f"The load took {loaded - SPAN:.0f} s")

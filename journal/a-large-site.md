@@ -31,6 +31,20 @@ One replica, on 16 cores of a busy machine. Read the CPU seconds in brackets mor
 | Query p50, p99 and CPU, ms | | 18, 33, 39 | 33, 75, 115 |
 | Resident memory, GB | | 2.5 | 14.1 |
 
+### By turns, on an idle machine
+
+The limit is 1.5 times an empty site's time, and the goal 1.2. `experiments/one-machine/fuller` let an empty site and one of 600 million events take turns, on the code of 73ca26f4. Each had three replicas, on 32 AMD EPYC virtual cores. The full one kept its loads, and so ended at 690 million.
+
+| 10 million rows | Empty, s | Full, s | Ratio of medians | Replicas' core-seconds: empty; full |
+| --- | --- | --- | --- | --- |
+| New processes | 11.7, 12.1, 11.8 | 13.6, 13.8, 15.6 | 1.17 | 33, 35, 34; 49, 52, 72 |
+| Warm | 10.9, 11.1, 10.2 | 13.9, 13.8, 14.0 | 1.27 | 40, 39, 32; 67, 52, 65 |
+| Cold page cache | 10.6, 11.0, 11.3 | 13.6, 13.6, 14.9 | 1.24 | 33, 33, 38; 50, 50, 59 |
+
+**The limit holds in every pair, the worst at 1.37. The goal is missed.** Nothing had to change. The cache was cold only in the virtual machine; its host may have kept the files.
+
+The floor is a ratio of 1 plus one cache miss for each id, about a core-second at each replica. A full site's cold load costs each replica about 6 more. That fits seven groups of locators at a miss or two each, but it was not profiled.
+
 ## What grew faster than its data
 
 - **Looking up a load's ids.** Before [exact locators](id-index.md#exact-locators), growing the site from 80 to 283 million events took 630 s, and was still slowing. Afterwards, 120 million to a billion took 663 s. Both ran on the busy machine.

@@ -72,3 +72,54 @@ Not built:
 
 - **Feeding the third replica only with each heartbeat.** By the profile it would save an eighth. But a query at that replica would wait, and writes would have two copies for longer.
 - **A log of our own, on one thread.** Only that could come near 4 cores. It would replace the consensus library.
+
+## Back to a worth of 90
+
+**"The median stays" was wrong.** At full size, a worth and a limit of 90 ms gave 12.1 cores and a p50 of 109 ms (80fedbfb). A worth of 150 with a limit of 75 gave 12.0 and 142 (633ca0b1, on other machines).
+The rig had hidden that. Its sites are all about as busy, so nearly all writes go in pairs, and every second one does not wait. At full size the largest sites make longer batches, and at the smallest a short limit runs out before company comes.
+
+We added 101 ms of service, with a deviation of 9, to the simulation. That reproduces the 99 ms measured with no gathering.
+
+| Worth, limit | Entries a second | Acknowledged p50, p99 |
+| --- | --- | --- |
+| **90, 90** | 552 | 108, 198 |
+| 120, 120 | 481 | 112, 228 |
+| 150, 75 | 470 | 120, 193 |
+| 150, 150 | 426 | 117, 257 |
+
+So the rule explains 12 of the 33 ms. We found no other wait among the changes between the two commits, and suspect the machines for the rest.
+We went back to the first row, which has met the limit of 130 ms at full size. The second leaves too little room under the p99's 250. By the costs below, the 80 more entries should take 0.6 cores, though the two runs showed 0.1.
+
+## Why 8 cores do not go with 130 ms
+
+Three copies of the rig, of two sites each, ran at once on the same 8 cores of a busy machine, for 40 s after 100 s of writes. It is one run, without TLS. Compilers and code totals are left out, and the client's 40 ms are added.
+
+| Gathering, ms | Sites' ms a second | Wake-ups a second | Cores for 60 sites | p50, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 456 | 2,350 | 13.7 | 127 |
+| 90 | 342 | 1,693 | 10.3 | 142 |
+| 2,000, which is 8 writes an entry | 229 | 1,041 | 6.9 | 255 |
+| No writes | 83, 91, 87 | 450 | 2.6 | |
+
+The second row is near the 11.4 cores that sites took at full size. The times are about 30 ms above an idle machine's.
+A line through the rows gives **2.6 cores for 180 idle replicas, 3.3 for 1,000 requests, and 0.8 for each 100 entries a second.** At full size the ledger, gateways and compilers add 1.3. That leaves 0.8 of the 8 cores, or 100 entries a second over 60 sites, for which the simulation has a median of 380 ms.
+With the 400 entries that 130 ms need, an entry would have to cost a quarter of what it does.
+
+Nothing in it is that large. This profile has the kernel's frames, and is of six replicas at a worth of 150: 14,000 samples, without compilers and totals.
+
+| Threads | Share |
+| --- | --- |
+| Requests: HTTP, parsing and replies | 18% |
+| Batcher, report to the ledger, and the mark's two syncs | 14% |
+| Applying | 12% |
+| Taking appends | 11% |
+| Sockets | 11% |
+| Writing and syncing the log | 9% |
+| Feeding followers | 7% |
+| Ratis's other three kinds | 7% |
+| Timers, the store's chores and the rest | 11% |
+
+Across those, waking and parking threads is 23%, and all syncs together are 6%. **So the syncs themselves take less than one core.**
+
+The idle replicas' timers (the store's, Ratis's pause monitor, the signs of work for gateways, the collector's) come to 0.9 cores, none of them over 0.3. We left them, since removing all would not reach the limit.
+The protocol's floor of 1.4 cores stands. Getting near it takes a log on one thread in place of Ratis, or several replicas in one process.

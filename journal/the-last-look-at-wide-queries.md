@@ -17,7 +17,7 @@ Four sites and two gateways held 150,000 patients. Each node had six compiler th
 
 **No loss of that size shows in queries.** The medians are 4% worse in CPU, 10% in the p99 and 28% in the everyday p99, and all three ranges overlap. The host took cores from every run.
 Between the commits no kernel, planner or reader changed. A light query may have 8 parts in place of 4 on two gateways, but on six it has 6 at most in both. The guess at a page's cost changed, which orders queries under load. A machine this idle cannot show that, so it stays a suspect for the tail, though hardly for a fifth more CPU.
-The slower median of writes is real, and was [chosen](how-long-writes-gather.md).
+The slower median of writes is real. An entry of the log became worth 150 ms of waiting in place of 90, for which [the model](how-long-writes-gather.md) gives 18 ms more at the median and 15% fewer entries. We did not time that change alone.
 
 ## Wide queries are still flat
 

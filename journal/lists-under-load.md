@@ -93,7 +93,7 @@ We expect that the small query is slower because finding the cohort is now most 
 
 We had expected 16 bytes for the export. The columns, the deflater and the two patches were not timed apart on an idle machine.
 
-Two changes followed, in `3cf51241`. SHA-256 had 54 of the 71 samples of an export's sending thread, so it got a thread of its own, and batches were doubled. The client keeps the last date's text.
+Two changes followed, in `3cf51241`. SHA-256 had 54 of the 71 samples of an export's sending thread, so it got a thread of its own, and batches were doubled. The client keeps the last date's text. **Neither was timed,** so the tables are of the build before them.
 
 ## What is left
 

@@ -8,10 +8,21 @@ public final class Overload extends Refusal {
   private static final long serialVersionUID = 1;
 
   private final Duration retryAfter;
+  private final boolean hadStarted;
 
   public Overload(String message, Duration retryAfter) {
+    this(message, retryAfter, false);
+  }
+
+  public Overload(String message, Duration retryAfter, boolean hadStarted) {
     super(ErrorCode.OVERLOADED, message);
     this.retryAfter = retryAfter;
+    this.hadStarted = hadStarted;
+  }
+
+  /** Only the node that refuses knows this. */
+  public boolean hadStarted() {
+    return hadStarted;
   }
 
   public Duration retryAfter() {

@@ -76,6 +76,8 @@ final class Asker {
   /** What was paid gives an early count or is refunded, but not both. */
   private final AtomicBoolean isClaimed = new AtomicBoolean();
 
+  private boolean isRefundable = true;
+
   private record Blurring(Disclosure disclosure, long question, int paid) {}
 
   Asker(Principal principal, Planner.Output output, KnownTotals totals, BlurKeys keys) {
@@ -200,9 +202,14 @@ final class Asker {
     int paid = blurring == null ? 0 : blurring.paid;
     if (isClaimed.getAndSet(true)) {
       noteOutcome(/* unfinished= */ true);
-    } else if (paid > 0) {
+    } else if (paid > 0 && isRefundable) {
       tellLedger(() -> keys.refund(name(), paid));
     }
+  }
+
+  /** For a query that was stopped. That it had not ended by then may turn on patients' data. */
+  void forgoRefund() {
+    isRefundable = false;
   }
 
   private void tellLedger(Supplier<CompletableFuture<Boolean>> note) {

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.halvern.gateway.flow.Jam;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.http.TokenCheck;
@@ -46,7 +47,15 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
       BooleanSupplier abandoned)
       throws InterruptedException {
     Deadline deadline = new Deadline(startNanos + request.siteWait().toNanos());
-    QueryResult answer = coordinator.answer(request, asker, memory, startNanos, abandoned);
+    QueryResult answer;
+    try {
+      answer = coordinator.answer(request, asker, memory, startNanos, abandoned);
+    } catch (Overload overload) {
+      if (overload.hadStarted()) {
+        asker.forgoRefund();
+      }
+      throw overload;
+    }
     asker.noteOutcome(answer.canBeFinished());
     // Each attempt is a whole query, so one that fails though its sites are up makes the next wait.
     Duration pause = POLL_PERIOD;

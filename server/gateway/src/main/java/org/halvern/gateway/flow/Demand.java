@@ -36,6 +36,10 @@ public record Demand(
     return scaledCost() >= Priority.HEAVY_COST_NANOS;
   }
 
+  boolean isSurelyHeavy() {
+    return scaledCost() >= FlowSettings.GUESS_ERROR * Priority.HEAVY_COST_NANOS;
+  }
+
   /** It is lower for an older snapshot of those sites. */
   long versionOf(Set<String> sites) {
     return sites.stream().mapToLong(site -> versions.getOrDefault(site, 0L)).sum();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.Priority;
 import org.junit.jupiter.api.Test;
@@ -20,10 +21,11 @@ class AdmissionTest {
   private static final int QUEUE_LENGTH = 8;
   private static final long LIGHT = 100 * MS;
   private static final long HEAVY = 10 * Priority.HEAVY_COST_NANOS;
+  private static final FlowSettings LONG_QUEUE = new FlowSettings(PLACES, 100, 1, 1, 1);
 
   private final SimulatedTime time = new SimulatedTime();
   private final Loop loop = new Loop(time);
-  private final Admission admission =
+  private Admission admission =
       new Admission(loop, new FlowSettings(PLACES, QUEUE_LENGTH, 1, 1, 1));
 
   private final class Query {
@@ -232,6 +234,45 @@ class AdmissionTest {
     assertThat(patient.isRefused()).isFalse();
     assertThat(enter("t", HEAVY).isRefused()).as("a latecomer, at once").isTrue();
     assertThat(enter("t", LIGHT).hasStarted()).isTrue();
+  }
+
+  /** They are the costliest that are light, and take a quarter of a second each at that pace. */
+  private List<Query> burstOfLightOnes(int count) {
+    return enter(count, "t", Priority.HEAVY_COST_NANOS - 1);
+  }
+
+  @Test
+  void aHeavyQueryThatCameFirstInABurstGivesItsPlaceBackUnlessItIsWellUnderWay() {
+    admission = new Admission(loop, LONG_QUEUE);
+    learnCapacity();
+    Query older = enter("t", HEAVY);
+    time.pass(SECOND);
+    Query first = enter("t", HEAVY);
+    assertThat(first.hasStarted()).isTrue();
+    List<Query> light = burstOfLightOnes(30);
+    Query last = enter("t", HEAVY);
+    time.pass(SECOND - MS);
+
+    assertThat(light).noneMatch(Query::isRefused);
+    assertThat(older.isRefused()).isFalse();
+    assertThat(List.of(first, last))
+        .allMatch(Query::isRefused)
+        .map(query -> ((Overload) query.outcome.exceptionNow()).hadStarted())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aQueryThatMayBeAnEverydayOneIsNotRefusedOnAnEstimateThatIsNear() {
+    admission = new Admission(loop, LONG_QUEUE);
+    learnCapacity();
+    List<Query> light = burstOfLightOnes(30);
+    Query doubtful = enter("t", 2 * Priority.HEAVY_COST_NANOS);
+    Query wide = enter("t", 4 * Priority.HEAVY_COST_NANOS);
+    time.pass(SECOND);
+    light.forEach(Query::end);
+
+    assertThat(doubtful.hasStarted()).isTrue();
+    assertThat(wide.isRefused()).isTrue();
   }
 
   @Test

@@ -28,7 +28,6 @@ import org.halvern.model.Details;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -52,7 +51,6 @@ class CrowdedHeapTest {
   private static final List<String> NODES = List.of("a-1", "gateway-1", "ledger-1");
 
   @Test
-  @KnownBug(value = "the wide query names no site as missing", always = false)
   void eachIsServedOrRefusedAndNoNodeEnds() throws Exception {
     startWithTheLeastHeaps();
     loadVocabulary();

@@ -26,8 +26,8 @@ public enum HeapShare {
 
   // Of a replica.
   /**
-   * Patients, notes, tails being flushed, entries being applied, merges, and large writes, loads
-   * and queries. The rest is for small work and the collector.
+   * Patients, notes, tails being flushed, entries being applied, writes, loads and queries. Merges
+   * and caches get what those leave. The rest is for batches, totals, kills and the collector.
    */
   REPLICA_ACCOUNT(2, 3),
   /** An erasure and a restart each hold most of that a second time. */

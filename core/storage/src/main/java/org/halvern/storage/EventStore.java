@@ -304,6 +304,15 @@ public final class EventStore implements AutoCloseable {
     }
   }
 
+  /** For the owner of the heap, who knows what is spare. */
+  public void limitCacheTo(long bytes) {
+    cache.limitTo(bytes);
+  }
+
+  public void clearCache() {
+    cache.clear();
+  }
+
   /** The disk that only the last checkpoint holds, since compaction has replaced its segments. */
   public long outdatedCheckpointBytes() {
     return head.replacedBytes();

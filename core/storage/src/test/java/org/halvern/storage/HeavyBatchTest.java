@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.storage.compaction.Compactor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +62,38 @@ final class HeavyBatchTest {
       spare.set(Long.MAX_VALUE);
       store.compact();
       assertThat(store.head().state().segments()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aMergeDoesNotKeepATailThatIsFlushedMeanwhile(@TempDir Path folder) {
+    List<Event> events = ofDistinctCodes(32_000, "");
+    try (EventStore store = EventStore.create(folder, OPTIONS)) {
+      Fixtures.apply(store, 1, events.subList(0, 16_000));
+      store.maintenance().flush();
+      Fixtures.apply(store, 2, events.subList(16_000, 32_000));
+      var tail = new WeakReference<>(store.head().state().fullTails().getFirst().tail());
+      List<Boolean> wasGone = new ArrayList<>();
+      LongSupplier duringTheMerge =
+          () -> {
+            store.maintenance().flush();
+            if (!tail.refersTo(null)) {
+              System.gc();
+            }
+            wasGone.add(tail.refersTo(null));
+            return Long.MAX_VALUE;
+          };
+
+      new Compactor(
+              store.head(),
+              folder,
+              OPTIONS.segmentRows(),
+              store.maintenance(),
+              () -> false,
+              duringTheMerge)
+          .merge(store.head().state().segments());
+
+      assertThat(wasGone).contains(true);
     }
   }
 

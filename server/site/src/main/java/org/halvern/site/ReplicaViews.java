@@ -1,6 +1,7 @@
 package org.halvern.site;
 
 import java.time.Duration;
+import java.util.Optional;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.replication.Mark;
@@ -10,6 +11,7 @@ import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.site.state.StoreFaults;
 import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.EventStore;
 import org.halvern.storage.StoreView;
 
 /** Opens versions of the local state, after checking them against the replica's history. */
@@ -53,6 +55,24 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
 
   private static Refusal reloading() {
     return new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is reloading its state");
+  }
+
+  @Override
+  public void limitCacheTo(long bytes) {
+    loadedStore().ifPresent(store -> store.limitCacheTo(bytes));
+  }
+
+  @Override
+  public void clearCache() {
+    loadedStore().ifPresent(EventStore::clearCache);
+  }
+
+  private Optional<EventStore> loadedStore() {
+    try {
+      return Optional.of(state.contents().store());
+    } catch (Refusal loading) {
+      return Optional.empty();
+    }
   }
 
   @Override

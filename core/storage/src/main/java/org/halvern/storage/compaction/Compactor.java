@@ -104,7 +104,7 @@ public final class Compactor {
           new IOException("compaction needs " + bytesOf(job) + " bytes of free disk"));
     }
     Set<RowSource> sources = job.stream().map(Layer::source).collect(Collectors.toSet());
-    try (StoreHead.Pin pin = head.pin()) {
+    try (StoreHead.Pin pin = head.pinSegments()) {
       List<Layer> inputs =
           pin.state.segments().stream().filter(layer -> sources.contains(layer.source())).toList();
       try (var rewrite = new Rewrite(inputs, head.retention(), folder, segmentRows, cancelled)) {
@@ -118,7 +118,7 @@ public final class Compactor {
   }
 
   private int[] cutsOf(List<Layer> job, long rowsPerRange) {
-    try (StoreHead.Pin _ = head.pin()) {
+    try (StoreHead.Pin _ = head.pinSegments()) {
       return PatientRanges.cut(job, rowsPerRange);
     }
   }

@@ -142,7 +142,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
 
   /** Verifies the files that something has written to, so that a repair starts at once. */
   public void verifyTouchedFiles() {
-    try (StoreHead.Pin pin = head.pin()) {
+    try (StoreHead.Pin pin = head.pinSegments()) {
       pin.state.segmentFiles().forEach(segment -> head.watch(segment.file::verifyIfTouched));
     }
   }
@@ -153,7 +153,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   }
 
   private void groupNewIds() {
-    try (StoreHead.Pin pin = head.pin()) {
+    try (StoreHead.Pin pin = head.pinSegments()) {
       idGroups.cover(pin.state.segmentFiles());
     }
   }
@@ -187,7 +187,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   private boolean rewriteAll(Function<List<Layer>, List<List<Layer>>> planner) {
     synchronized (compacting) {
       List<List<Layer>> jobs;
-      try (StoreHead.Pin pin = head.pin()) {
+      try (StoreHead.Pin pin = head.pinSegments()) {
         jobs = planner.apply(pin.state.segments());
       }
       jobs.forEach(job -> head.watch(() -> compactor.merge(job)));

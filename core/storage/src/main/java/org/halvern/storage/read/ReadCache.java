@@ -66,6 +66,7 @@ public final class ReadCache {
 
   private final Cache<Key, Weighed> selections;
   private final Cache<Key, Boolean> probes;
+  private final long mostSelectionBytes;
 
   public ReadCache(long bytes) {
     Weigher<Object, CodeFilter> weigher =
@@ -83,8 +84,9 @@ public final class ReadCache {
             .build();
     instances = bounded(bytes / 4).weakKeys().softValues().weigher(weigher).build();
     probes = bounded(bytes / 64).<Key, Boolean>weigher((_, _) -> BYTES_PER_ENTRY).build();
+    mostSelectionBytes = bytes - bytes / 4;
     selections =
-        bounded(bytes - bytes / 4)
+        bounded(mostSelectionBytes)
             .softValues()
             .<Key, Weighed>weigher((_, entry) -> Ints.saturatedCast(entry.bytes))
             .build();
@@ -95,6 +97,20 @@ public final class ReadCache {
         .maximumWeight(bytes)
         .expireAfterAccess(KEPT)
         .executor(Runnable::run);
+  }
+
+  /** Holds the selections to so much heap, or to the quarter that running queries need. */
+  public void limitTo(long bytes) {
+    selections
+        .policy()
+        .eviction()
+        .orElseThrow()
+        .setMaximum(Math.clamp(bytes, mostSelectionBytes / 4, mostSelectionBytes));
+  }
+
+  /** A running call keeps what it has, and the next works it out again. */
+  public void clear() {
+    List.of(instances, selectors, lists, selections).forEach(Cache::invalidateAll);
   }
 
   public CodeFilter flatten(Selector selector) {

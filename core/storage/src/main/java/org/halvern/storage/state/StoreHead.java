@@ -115,6 +115,14 @@ public final class StoreHead {
     }
   }
 
+  /**
+   * Likewise, for long work on segments, which must not keep tails on the heap past their flush.
+   */
+  public Pin pinSegments() {
+    StoreState whole = pin().state;
+    return new Pin(whole.withLayers(whole.segments(), List.of()));
+  }
+
   public synchronized void close() {
     if (!closed) {
       closed = true;

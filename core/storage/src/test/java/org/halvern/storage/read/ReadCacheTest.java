@@ -2,6 +2,7 @@ package org.halvern.storage.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -12,6 +13,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Selector;
+import org.halvern.storage.state.Stamps;
+import org.halvern.storage.state.Visibility;
 import org.junit.jupiter.api.Test;
 
 class ReadCacheTest {
@@ -34,6 +37,27 @@ class ReadCacheTest {
     }
 
     assertThat(kept.size()).isEqualTo(CODES + 1);
+  }
+
+  @Test
+  void selectionsShrinkToTheHeapThatIsSpareButKeepAQuarter() {
+    var cache = new ReadCache(128L * ReadCache.BYTES_PER_SELECTION);
+    assertThat(keepsSelections(cache, 90)).isTrue();
+    cache.limitTo(0);
+    assertThat(keepsSelections(cache, 30)).isFalse();
+    assertThat(keepsSelections(cache, 20)).isTrue();
+    cache.limitTo(Long.MAX_VALUE);
+    assertThat(keepsSelections(cache, 90)).isTrue();
+  }
+
+  private static boolean keepsSelections(ReadCache cache, int count) {
+    cache.clear();
+    List<CodeFilter> filters =
+        IntStream.range(0, count).mapToObj(n -> CodeFilter.of(new Selector.Code("C" + n))).toList();
+    List<SharedSelection> asked =
+        Lists.transform(
+            filters, each -> cache.selection(each, new Visibility(0, Stamps.NONE, Stamps.NONE)));
+    return List.copyOf(asked).equals(List.copyOf(asked));
   }
 
   @Test

@@ -30,6 +30,10 @@ public final class MemoryBudget {
   private final @Nullable MemoryBudget shared;
   private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** What the small accounts of the budgets {@link #within} this one hold. */
+  private final AtomicLong smallBytesWithin = new AtomicLong();
+
   private final Map<String, AtomicLong> usedBytesByToken = new ConcurrentHashMap<>();
   private volatile Deadline refusedComesBack = Deadline.now();
 
@@ -67,7 +71,10 @@ public final class MemoryBudget {
     return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, passingBytes, shared);
   }
 
-  /** A new budget like this one, whose large accounts must also fit one that others draw on. */
+  /**
+   * A new budget like this one, which is part of one that others draw on. Its large accounts must
+   * fit there too. Its small ones take room there, but only this budget refuses them.
+   */
   public MemoryBudget within(MemoryBudget shared) {
     return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, passingBytes, shared);
   }
@@ -94,7 +101,8 @@ public final class MemoryBudget {
   }
 
   private long room() {
-    return Math.max(0, limitBytes - lentBytes.getAsLong() - passingBytes.getAsLong());
+    long passing = passingBytes.getAsLong() + smallBytesWithin.get();
+    return Math.max(0, limitBytes - lentBytes.getAsLong() - passing);
   }
 
   /** What large accounts may now hold together. */
@@ -166,9 +174,17 @@ public final class MemoryBudget {
         usedBytes.addAndGet(-bytes);
         throw refusal;
       }
-      largeBytes.addAndGet(large - largePart(heldBytes));
-      tokenBytes.addAndGet(bytes);
-      heldBytes += bytes;
+      hold(heldBytes + bytes);
+    }
+
+    private void hold(long bytes) {
+      long moreLarge = largePart(bytes) - largePart(heldBytes);
+      largeBytes.addAndGet(moreLarge);
+      tokenBytes.addAndGet(bytes - heldBytes);
+      if (shared != null) {
+        shared.smallBytesWithin.addAndGet(bytes - heldBytes - moreLarge);
+      }
+      heldBytes = bytes;
     }
 
     /**
@@ -203,9 +219,7 @@ public final class MemoryBudget {
     public synchronized void shrinkTo(long bytes) {
       long kept = Math.min(bytes, heldBytes);
       usedBytes.addAndGet(kept - heldBytes);
-      largeBytes.addAndGet(largePart(kept) - largePart(heldBytes));
-      tokenBytes.addAndGet(kept - heldBytes);
-      heldBytes = kept;
+      hold(kept);
       if (inShared != null) {
         inShared.shrinkTo(largePart(kept));
       }

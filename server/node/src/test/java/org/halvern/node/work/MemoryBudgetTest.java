@@ -3,8 +3,10 @@ package org.halvern.node.work;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -73,6 +75,19 @@ class MemoryBudgetTest {
     budget.openFor("other").charge(400);
     first.close();
     second.charge(350);
+  }
+
+  @Test
+  void smallAccountsTakeRoomInTheSharedBudgetButAreNeverRefusedByIt() {
+    var shared = new MemoryBudget(6400, "heap is full", Optional.empty());
+    MemoryBudget writes = strict(6400).within(shared);
+    shared.open().charge(3000);
+    List<MemoryBudget.Account> small = Stream.generate(writes::open).limit(40).toList();
+    small.forEach(write -> write.charge(100));
+    assertThatThrownBy(() -> shared.open().charge(1000)).hasMessage("heap is full");
+
+    small.forEach(MemoryBudget.Account::close);
+    assertThat(shared.spareLargeBytes()).isEqualTo(1800);
   }
 
   @Test

@@ -83,7 +83,7 @@ public final class SiteQueries implements AutoCloseable {
     this.budget =
         new MemoryBudget(MEMORY_BYTES, "this replica is short of memory", Optional.empty())
             .within(largeWork);
-    this.plans = new PlansInUse(largeWork);
+    this.plans = new PlansInUse(largeWork, matcher::forget, views);
     this.site = node.self().requireSite();
     this.views = views;
     this.scheduler = node.scheduler();
@@ -94,7 +94,7 @@ public final class SiteQueries implements AutoCloseable {
     reports =
         node.timer()
             .scheduleWithFixedDelay(
-                NodeThreads.repeatable(working::report), interval, interval, MILLISECONDS);
+                NodeThreads.repeatable(this::tick), interval, interval, MILLISECONDS);
   }
 
   public static SiteQueries serve(
@@ -112,6 +112,14 @@ public final class SiteQueries implements AutoCloseable {
   @Override
   public void close() {
     reports.cancel(false);
+  }
+
+  private void tick() {
+    working.report();
+    if (held.get() > 0 || plans.hasLeftovers()) {
+      // Emptying a cache may wait for a call that is filling it, and the reports must not.
+      callThreads.execute(plans::makeRoom);
+    }
   }
 
   private SummaryReply answer(SummaryCall envelope, RpcCall call) {
@@ -136,27 +144,42 @@ public final class SiteQueries implements AutoCloseable {
     }
   }
 
+  /**
+   * The plan is charged before a view is opened. An earlier view could keep a heavy tail whose
+   * flush has just made room for the plan.
+   */
   private SummaryReply work(SummaryCall envelope, RpcCall call) {
+    long arrival = System.nanoTime();
+    Request request =
+        RecordCodec.decode(Codec.view(envelope.getRequest(), Slice::new), Request.class);
+    return plans.holding(
+        request.planDigest(),
+        matcher.heapBytesOfPlan(request),
+        () -> work(envelope, request, call, arrival));
+  }
+
+  private SummaryReply work(SummaryCall envelope, Request request, RpcCall call, long arrival) {
     Priority priority =
         Priority.aged(
             MICROSECONDS.toNanos(envelope.getAgeMicros()),
             MICROSECONDS.toNanos(envelope.getCostMicros()));
     Scheduler.Job job = scheduler.job(priority, () -> working.isCancelled(call));
-    long arrival = System.nanoTime();
+    long opening = System.nanoTime();
     SiteVersion version = SiteCalls.decode(envelope.getVersion());
     try (StoreView view = open(version, Duration.ofMillis(envelope.getPatienceMillis()))) {
       working.add(call);
-      long start = System.nanoTime();
+      long openingNanos = System.nanoTime() - opening;
       SummaryReply.Builder reply = SummaryReply.newBuilder();
       // Selectors are also resolved between the job's slices, on this thread.
       Cancellation.run(
           () -> working.isCancelled(call),
-          () -> reply.setReply(match(envelope.getRequest(), version, view, job)));
+          () -> reply.setReply(match(request, version, view, job)));
       return reply
           .setErasedPatients(views.erasedPatients())
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
-          .setLeastMicros(NANOSECONDS.toMicros(System.nanoTime() - start - job.waitedNanos()))
-          .setOpeningMicros(NANOSECONDS.toMicros(start - arrival))
+          .setLeastMicros(
+              NANOSECONDS.toMicros(System.nanoTime() - arrival - openingNanos - job.waitedNanos()))
+          .setOpeningMicros(NANOSECONDS.toMicros(openingNanos))
           .setHeldMicros(NANOSECONDS.toMicros(System.nanoTime() - arrival))
           .build();
     } catch (CorruptStoreException e) {
@@ -180,17 +203,12 @@ public final class SiteQueries implements AutoCloseable {
   }
 
   private ByteString match(
-      ByteString bytes, SiteVersion version, StoreView view, Scheduler.Job job) {
-    Request request = RecordCodec.decode(Codec.view(bytes, Slice::new), Request.class);
+      Request request, SiteVersion version, StoreView view, Scheduler.Job job) {
     SitePatients patients = ranks.asMap().computeIfAbsent(view.patients(), _ -> new SitePatients());
     patients.catchUp(version.patientCount(), view.patients()::utf8Of);
     Slice reply =
-        plans.holding(
-            request.planDigest(),
-            matcher.heapBytesOfPlan(request),
-            () ->
-                RecordCodec.encode(
-                    matcher.answer(request, version, view, patients, working.watching(job::run))));
+        RecordCodec.encode(
+            matcher.answer(request, version, view, patients, working.watching(job::run)));
     return UnsafeByteOperations.unsafeWrap(reply.array(), reply.from(), reply.size());
   }
 }

@@ -7,7 +7,7 @@ import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 
 /** How queries and exports read a replica. It needs no leader and no ledger. */
-public interface SiteViews {
+public interface SiteViews extends StoreCache {
   /**
    * The site's contents at a version, once this replica has applied it. The caller closes the view.
    *

@@ -27,7 +27,7 @@ The log may come to wait for a load that is still being prepared. From then on t
 | After the load | 667 | 26, 42, 68 |
 | After an hour's share of writes and corrections, 0.2% of the events | 667 | 27, 43, 76 |
 
-**The aim of 1.5 times beside a load is missed:** the p99 was 1.9 or 4 times that without one. The cause is not known. Another measurement was writing 35 GB to the same disk meanwhile, and every query waits for a sync at the ledger. So repeat this on a disk of its own first. If the miss stays, try syncing a segment every few megabytes, and look at the collector's pauses.
+**The aim of 1.5 times beside a load is missed:** the p99 was 1.9 or 4 times that without one. The cause is not known. Another measurement was writing 35 GB to the same disk meanwhile, and every query waits for a sync at the ledger. On an idle machine [the miss did not recur](queries-beside-a-load.md).
 
 ## Not shown
 

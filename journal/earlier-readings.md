@@ -47,11 +47,12 @@ Closing the gate showed two places where an old rule had a say in today's result
 - 0.1's reading of a FHIR quantity refused the value `"<5"`, which today's reading takes as a bound. Behind the gate it would have refused only later loads. It now refuses none.
 - Keyless rows of stays were ordered by a text that had 0.1's spelling of their codes, so a first load and a later one could have settled a tie differently. That spelling is left out.
 
+`PreviousIds`, `PreviousJoints`, `FormerIds` and `EndRows` lie there too. The price is public fields in `Entry`, `Fact` and `Happening`, from which `ArchitectureTest` keeps all other packages.
+
 Some old rules stay outside the package:
 
 | What | Why |
 | --- | --- |
-| `PreviousIds`, `PreviousJoints`, `FormerIds` and `EndRows` | Moving them would make the fields of `Entry`, `Fact` and `Happening` public. The same test keeps a first load out of them. |
 | 0.1's code of a concept | It is kept with the concept, for a later load that has no `concept` table. So a first load must work it out. |
 | 0.1's kind of an OMOP or Synthea visit, and the marks of one line | They share today's tables, or choose between two values that are at hand. |
 | The site's `EarlierCorrections`, `RereadSearch` and `LegacyRows` | They need the comparison's insides, and act only on corrections or on `--instead-of legacy`. |

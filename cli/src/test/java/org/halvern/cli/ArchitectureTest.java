@@ -1,6 +1,8 @@
 package org.halvern.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -218,6 +220,21 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching("org\\.halvern\\.storage\\.(?!(" + api + ")\\b).*")
+        .check(PRODUCT);
+  }
+
+  /** They are public only so that the old rules can tie their events to today's. */
+  @Test
+  void importersLeaveTheInsidesOfSettlingAlone() {
+    String dataset = "org\\.halvern\\.formats\\.dataset\\.";
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("org.halvern.formats.dataset", "org.halvern.formats.earlier")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(dataset + "(History|Happening|Stays|KeylessStays|Reasons)\\b.*")
+        .orShould()
+        .accessFieldWhere(target(fullNameMatching(dataset + "(Entry|Fact)\\.[a-z].*")))
         .check(PRODUCT);
   }
 

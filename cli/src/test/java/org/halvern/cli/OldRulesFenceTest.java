@@ -19,16 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads rows that earlier releases read otherwise, and notes which classes that takes. */
 final class OldRulesFenceTest {
-  /** Those in {@code dataset} tie old events to today's, and need that package's insides. */
-  private static final String OLD_RULES =
-      "org\\.halvern\\.formats\\.(earlier\\.|dataset\\.(FormerIds|Previous|EndRows)).*";
+  private static final String OLD_RULES = "org.halvern.formats.earlier.";
 
   @ParameterizedTest
   @ValueSource(strings = {"omop", "fhir", "synthea", "meds"})
   void aFirstLoadRunsNoRuleOfAnEarlierRelease(String format) throws ReflectiveOperationException {
     assertThat(oldRulesUsed(format, /* looksBack= */ false)).isEmpty();
     assertThat(oldRulesUsed(format, /* looksBack= */ true))
-        .anyMatch(name -> name.contains(".earlier."));
+        .anyMatch(name -> name.matches(".*Of0\\d"));
   }
 
   private static List<String> oldRulesUsed(String format, boolean looksBack)
@@ -38,7 +36,7 @@ final class OldRulesFenceTest {
         .loadClass(Reading.class.getName())
         .getMethod("run", String.class, boolean.class)
         .invoke(null, format, looksBack);
-    return loader.names.stream().filter(name -> name.matches(OLD_RULES)).toList();
+    return loader.names.stream().filter(name -> name.startsWith(OLD_RULES)).toList();
   }
 
   /** Runs inside the loader. */

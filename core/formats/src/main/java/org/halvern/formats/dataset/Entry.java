@@ -26,19 +26,19 @@ public final class Entry {
   private static final int MAX_CODES = EventFields.MAX_ROW_CODES - 96;
 
   final String table;
-  final String rowKey;
+  public final String rowKey;
   String patient;
-  final List<Fact> facts = new ArrayList<>(1);
+  public final List<Fact> facts = new ArrayList<>(1);
   final List<String> notes = new ArrayList<>(0);
 
   /** Like those of a {@link Fact}. */
   List<String> tags = List.of();
 
   /** The {@link SupersededNotice#of} of each event that it no longer gives under that id. */
-  final List<Event> superseded = new ArrayList<>(0);
+  public final List<Event> superseded = new ArrayList<>(0);
 
   /** The {@code EarlierReading} of each of those that a site may have corrected. */
-  List<Event> readings = List.of();
+  public List<Event> readings = List.of();
 
   String visit = "";
   int site = NOWHERE;
@@ -47,26 +47,26 @@ public final class Entry {
   String skipped = "";
 
   /** The origin and patient in the ids of release 0.1, or empty if they are the row's own. */
-  String formerOrigin = "";
+  public String formerOrigin = "";
 
-  String formerPatient = "";
+  public String formerPatient = "";
 
   /** Null unless later versions of the row replace its events. */
-  @Nullable ResourceVersion version;
+  public @Nullable ResourceVersion version;
 
-  Release rules = Release.CURRENT;
+  public Release rules = Release.CURRENT;
 
   /** The row as an earlier release read it, if this or another row of the patient differed then. */
-  @Nullable Entry previous;
+  public @Nullable Entry previous;
 
   /** The codes of the events that it gives for a whole stay, or a whole time in intensive care. */
-  List<Joint> joints = List.of();
+  public List<Joint> joints = List.of();
 
   /**
    * @param dating the row that gives the event its time
    * @param rows all that the event stands for
    */
-  record Joint(String code, Entry dating, List<Entry> rows) {}
+  public record Joint(String code, Entry dating, List<Entry> rows) {}
 
   /** Null unless the row is a visit's. */
   VisitMap.@Nullable Classed classed;
@@ -250,12 +250,12 @@ public final class Entry {
     return add(kind.equals(Codes.ADMISSION) ? Role.INPATIENT_VISIT : Role.VISIT, start).code(kind);
   }
 
-  Entry oldest() {
+  public Entry oldest() {
     return previous == null ? this : previous.oldest();
   }
 
   /** Takes the readings that are newer than that release's off the chain. */
-  Entry asReadBy(Release release) {
+  public Entry asReadBy(Release release) {
     if (previous != null && previous.rules.compareTo(release) <= 0) {
       return previous.asReadBy(release);
     }
@@ -263,7 +263,7 @@ public final class Entry {
     return this;
   }
 
-  void addReading(Event reading) {
+  public void addReading(Event reading) {
     readings = readings.isEmpty() ? new ArrayList<>(1) : readings;
     readings.add(reading.withPatient(patient));
   }

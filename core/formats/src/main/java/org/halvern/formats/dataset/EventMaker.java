@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.halvern.formats.DerivedTags;
+import org.halvern.formats.earlier.FormerIds;
 import org.halvern.formats.earlier.RowCodesOf03;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.table.Release;

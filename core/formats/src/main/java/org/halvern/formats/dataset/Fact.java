@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One happening that a row tells of. Each of its codes becomes an event. */
 public final class Fact {
   /** What the rules on dates and stays take it for. */
-  enum Role {
+  public enum Role {
     PLAIN,
     BIRTH,
     SEX,
@@ -32,15 +32,15 @@ public final class Fact {
    * @param column which of the row's columns gave the code, or empty
    * @param former the code that release 0.1 gave, or empty if it gave no such event
    */
-  record Code(String text, String column, String former) {}
+  public record Code(String text, String column, String former) {}
 
   /** The content from which release 0.1 derived the ids of these events. */
-  record Former(@Nullable Long time, @Nullable Long end, double value, String unit) {}
+  public record Former(@Nullable Long time, @Nullable Long end, double value, String unit) {}
 
   private static final int USUAL_TAG_WORDS = 12;
 
-  Role role;
-  final List<Code> codes = new ArrayList<>(2);
+  public Role role;
+  public final List<Code> codes = new ArrayList<>(2);
 
   /** Keys and values in turn. Shared with other rows, unless it is an ArrayList. */
   List<String> tags = List.of();
@@ -65,7 +65,7 @@ public final class Fact {
   @Nullable RowPart part;
 
   /** That of another row, once it has given this one its end. */
-  @Nullable Fact endedBy;
+  public @Nullable Fact endedBy;
 
   double value = Double.NaN;
   Bound bound = Bound.EXACT;
@@ -246,7 +246,7 @@ public final class Fact {
     return !isVisit() && !codes.isEmpty() && codes.getFirst().text.startsWith(Qualifiers.REASON);
   }
 
-  boolean isVisit() {
+  public boolean isVisit() {
     return role == Role.VISIT || role == Role.INPATIENT_VISIT || role == Role.ADMISSION;
   }
 

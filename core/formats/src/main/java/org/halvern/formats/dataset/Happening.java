@@ -4,13 +4,13 @@ import org.halvern.formats.table.When;
 import org.jspecify.annotations.Nullable;
 
 /** A fact with a sound date, on its way to being events. */
-final class Happening {
-  final Entry entry;
-  final Fact fact;
-  final Fact.Former former;
+public final class Happening {
+  public final Entry entry;
+  public final Fact fact;
+  public final Fact.Former former;
 
   /** A date alone that has moved keeps its {@code date} and changes its {@code time}. */
-  When start;
+  public When start;
 
   /** Never before the start. An open span may have one: how far it is known to have lasted. */
   @Nullable When end;
@@ -21,10 +21,10 @@ final class Happening {
   boolean comesLast;
 
   /** Of an admission, its stay; likewise of the discharge. */
-  Stays.@Nullable Stay stay;
+  public Stays.@Nullable Stay stay;
 
   /** Of a period, the happening that its end is. */
-  @Nullable Happening closing;
+  public @Nullable Happening closing;
 
   Happening(Entry entry, Fact fact, Fact.Former former, When start) {
     this.entry = entry;
@@ -34,7 +34,7 @@ final class Happening {
   }
 
   /** This one's end as a happening of its own. */
-  Happening endAs(Fact.Role role, String code, When when) {
+  public Happening endAs(Fact.Role role, String code, When when) {
     Fact ending = new Fact(role, when).code(code);
     return new Happening(entry, ending, new Fact.Former(former.end(), null, Double.NaN, ""), when);
   }

@@ -10,10 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.earlier.FormerIds;
+import org.halvern.formats.earlier.PreviousIds;
 import org.halvern.model.Event;
 
 /** Turns all rows of one patient into events, by the rules that every data set shares. */
-record History(
+public record History(
     EventMaker maker, SiteChooser siteChooser, Terms terms, Consumer<List<Entry>> relate) {
 
   /**
@@ -22,7 +24,7 @@ record History(
    * @param events none if the row was skipped
    * @param byHash whether its site came from no care site or organization
    */
-  record Outcome(Entry entry, List<Event> events, boolean byHash) {
+  public record Outcome(Entry entry, List<Event> events, boolean byHash) {
     Outcome withIds(UnaryOperator<String> newId) {
       return new Outcome(
           entry,
@@ -32,7 +34,7 @@ record History(
   }
 
   /** Gives all of a patient's rows, as new objects each time, since settling changes them. */
-  interface Rows {
+  public interface Rows {
     List<Entry> copy() throws IOException;
   }
 
@@ -43,17 +45,17 @@ record History(
         : KeylessStays.settle(rows.copy(), this);
   }
 
-  List<Outcome> settle(List<Entry> entries) {
+  public List<Outcome> settle(List<Entry> entries) {
     return settle(entries, /* asBefore= */ false);
   }
 
   /** Release 0.2 joined corrected visits too, and gave some times in intensive care twice. */
-  List<Outcome> settleAsBefore(List<Entry> entries) {
+  public List<Outcome> settleAsBefore(List<Entry> entries) {
     return settle(entries, /* asBefore= */ true);
   }
 
   /** Whether that release may have made other events of these rows, though it read each alike. */
-  boolean mayHaveSettledOtherwise(List<Entry> entries) {
+  public boolean mayHaveSettledOtherwise(List<Entry> entries) {
     return entries.stream().allMatch(entry -> entry.version == null)
         && (hasSeveral(entries, fact -> fact.intensiveCare)
             || (!terms.corrections().isEmpty()

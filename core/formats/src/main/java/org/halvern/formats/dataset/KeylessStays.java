@@ -12,7 +12,7 @@ import org.halvern.formats.dataset.History.Outcome;
  * Orders the rows of stays that have no key, so that a tie between them is settled alike whichever
  * file or load brought each. Until release 0.3, the order in which they were read settled it.
  */
-final class KeylessStays {
+public final class KeylessStays {
   private static final Comparator<Entry> DISCHARGES_FIRST =
       Comparator.<Entry, Boolean>comparing(row -> row.facts.getFirst().edge != StayRows.Edge.END)
           .thenComparing(row -> row.visit)
@@ -21,7 +21,7 @@ final class KeylessStays {
   private KeylessStays() {}
 
   /** Settles one patient's rows. Each outcome has the place of its row. */
-  static List<Outcome> settle(List<Entry> rows, History history) {
+  public static List<Outcome> settle(List<Entry> rows, History history) {
     if (!mayMatter(rows)) {
       return history.settle(rows);
     }
@@ -33,7 +33,7 @@ final class KeylessStays {
     return rows.stream().map(outcomes::get).toList();
   }
 
-  static boolean mayMatter(List<Entry> rows) {
+  public static boolean mayMatter(List<Entry> rows) {
     int loose = 0;
     for (Entry row : rows) {
       loose += isLoose(row) ? 1 : 0;

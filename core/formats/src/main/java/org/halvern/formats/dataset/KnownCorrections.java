@@ -42,7 +42,7 @@ public final class KnownCorrections {
   }
 
   /** Whether any site may have corrected an importer's id, or one of the former ids in it. */
-  boolean mayConcern(String rowId) {
+  public boolean mayConcern(String rowId) {
     return sites.stream().anyMatch(site -> site.mayHave(rowId));
   }
 
@@ -51,7 +51,7 @@ public final class KnownCorrections {
   }
 
   /** Likewise one of {@link RowIds#namesIn} an id. */
-  boolean hasName(String name) {
+  public boolean hasName(String name) {
     return RowIds.ofFirstRelease(name).isEmpty() ? mayConcern(name) : hasFormer(name);
   }
 
@@ -63,7 +63,7 @@ public final class KnownCorrections {
   }
 
   /** Whether any site has corrected this id of release 0.1. */
-  boolean hasFormer(String id) {
+  public boolean hasFormer(String id) {
     return sites.stream().anyMatch(site -> site.ids.mayHave(id));
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.earlier.FormerIds;
 import org.halvern.formats.source.EarlierReading;
 import org.halvern.model.Event;
 

@@ -13,7 +13,7 @@ import org.halvern.model.Qualifiers;
  * The reasons of visits, which releases until 0.3 did not read. They must neither change the ids of
  * a resource's other events, which go by place, nor bring back a visit that was wholly retracted.
  */
-final class Reasons {
+public final class Reasons {
   private Reasons() {}
 
   static void putLast(List<Happening> happenings) {
@@ -23,7 +23,7 @@ final class Reasons {
   }
 
   /** Gives one patient's reasons the former ids by which a site leaves them out. */
-  static List<Outcome> tiedToVisits(List<Outcome> rows, KnownCorrections corrections) {
+  public static List<Outcome> tiedToVisits(List<Outcome> rows, KnownCorrections corrections) {
     if (corrections.isEmpty()
         || rows.stream().flatMap(row -> row.events().stream()).noneMatch(Reasons::isOne)) {
       return rows;

@@ -18,17 +18,17 @@ import org.jspecify.annotations.Nullable;
  * Joins one patient's inpatient visits into stays: those that are parts of one another, and those
  * that overlap. Each stay gives one admission and at most one discharge.
  */
-final class Stays {
+public final class Stays {
   /** An unfinished stay is over if no ward of it has begun or ended for so long. */
   private static final long LONGEST_SILENCE = 90 * Times.SECONDS_PER_DAY;
 
   /** Visits that make up one time in hospital. */
-  static final class Stay {
+  public static final class Stay {
     final List<Happening> visits = new ArrayList<>();
-    Happening admission;
+    public Happening admission;
     @Nullable When end;
     boolean open;
-    @Nullable Happening discharge;
+    public @Nullable Happening discharge;
     @Nullable Stay previous;
     @Nullable Stay next;
 

@@ -1,9 +1,15 @@
-package org.halvern.formats.dataset;
+package org.halvern.formats.earlier;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.formats.EventFields;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.Entry;
+import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.dataset.Happening;
+import org.halvern.formats.dataset.KnownCorrections;
+import org.halvern.formats.dataset.Stays;
 import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LegacyClaim.Kind;
@@ -11,14 +17,14 @@ import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 
 /** The ids that release 0.1 gave the events of happenings. */
-final class FormerIds {
+public final class FormerIds {
   private FormerIds() {}
 
   /**
    * Adds them to an event's id. One that release 0.1 did not give, such as a death's cause, stands
    * and falls with the event that it did give for that happening.
    */
-  static String addedTo(String id, Happening happening, Fact.Code code) {
+  public static String addedTo(String id, Happening happening, Fact.Code code) {
     Stays.Stay stay = happening.stay;
     Happening whole = stay == null ? happening : stay.admission;
     String main = mainCode(whole.fact);
@@ -35,7 +41,8 @@ final class FormerIds {
   }
 
   /** Gives the row the event that release 0.1 made for this code, if a site has corrected it. */
-  static void noteReading(Happening happening, Fact.Code code, KnownCorrections corrections) {
+  public static void noteReading(
+      Happening happening, Fact.Code code, KnownCorrections corrections) {
     Fact.Former former = happening.former;
     String id = corrections.isEmpty() ? "" : of(happening, code.former());
     if (former.time() != null && corrections.hasFormer(id)) {
@@ -46,7 +53,7 @@ final class FormerIds {
                   id,
                   1,
                   false,
-                  row.patient,
+                  row.patient(),
                   code.former(),
                   former.time(),
                   former.value(),
@@ -55,14 +62,14 @@ final class FormerIds {
   }
 
   /** Whether a visit's own admission or discharge was corrected. */
-  static boolean isCorrected(Happening visit, KnownCorrections corrections) {
+  public static boolean isCorrected(Happening visit, KnownCorrections corrections) {
     return corrections.hasFormer(of(visit, mainCode(visit.fact)))
         || corrections.hasFormer(
             of(visit.endAs(Role.DISCHARGE, Codes.DISCHARGE, visit.start), Codes.DISCHARGE));
   }
 
   /** What a load tells every site of one row, if it takes the place of {@code legacy}. */
-  static List<Event> claims(Entry row, List<Event> events, KnownCorrections corrections) {
+  public static List<Event> claims(Entry row, List<Event> events, KnownCorrections corrections) {
     List<Event> claims = new ArrayList<>();
     for (Event event : events) {
       for (String id : RowIds.ofFirstRelease(event.id())) {
@@ -74,7 +81,7 @@ final class FormerIds {
     boolean mayHaveMore = events.isEmpty() || row.facts.stream().anyMatch(Fact::isVisit);
     long time = mayHaveMore ? LegacyClaim.ANY_TIME : events.getFirst().time();
     Entry read = row.oldest();
-    if (!read.table.isEmpty()
+    if (!read.table().isEmpty()
         && !patientOf(read).isEmpty()
         && Math.max(originOf(read).length(), patientOf(read).length())
             <= EventFields.MAX_TEXT_CHARS) {
@@ -111,10 +118,10 @@ final class FormerIds {
   }
 
   private static String originOf(Entry entry) {
-    return entry.formerOrigin.isEmpty() ? entry.table + "/" + entry.rowKey : entry.formerOrigin;
+    return entry.formerOrigin.isEmpty() ? entry.table() + "/" + entry.rowKey : entry.formerOrigin;
   }
 
   private static String patientOf(Entry entry) {
-    return entry.formerOrigin.isEmpty() ? entry.patient : entry.formerPatient;
+    return entry.formerOrigin.isEmpty() ? entry.patient() : entry.formerPatient;
   }
 }

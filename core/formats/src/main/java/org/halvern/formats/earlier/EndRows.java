@@ -1,11 +1,15 @@
-package org.halvern.formats.dataset;
+package org.halvern.formats.earlier;
 
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Entry.Joint;
+import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;

@@ -1,4 +1,4 @@
-package org.halvern.formats.dataset;
+package org.halvern.formats.earlier;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -16,9 +16,15 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.Entry;
+import org.halvern.formats.dataset.History;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.dataset.History.Rows;
-import org.halvern.formats.earlier.RowCodesOf03;
+import org.halvern.formats.dataset.KeylessStays;
+import org.halvern.formats.dataset.KnownCorrections;
+import org.halvern.formats.dataset.Reasons;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.EarlierReading;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededNotice;
@@ -30,7 +36,7 @@ import org.halvern.model.Event;
  * site that they loaded doubles none of them, and keeps their corrections. Each release's events
  * are tied to those of the one before, as that release did itself.
  */
-final class PreviousIds {
+public final class PreviousIds {
 
   /** Of one event. Those with a correction come first. */
   private static final int MAX_COUNTERPARTS = 4;
@@ -46,7 +52,7 @@ final class PreviousIds {
     this.history = history;
   }
 
-  static List<Outcome> settle(Rows rows, History history) throws IOException {
+  public static List<Outcome> settle(Rows rows, History history) throws IOException {
     List<Entry> entries = rows.copy();
 
     var ids = new PreviousIds(rows, history);
@@ -118,7 +124,7 @@ final class PreviousIds {
     Map<String, List<Entry>> patients = new LinkedHashMap<>();
     for (Entry entry : entries) {
       if (!entry.facts.isEmpty()) {
-        patients.computeIfAbsent(entry.patient, _ -> new ArrayList<>()).add(entry);
+        patients.computeIfAbsent(entry.patient(), _ -> new ArrayList<>()).add(entry);
       }
     }
     return patients.values().stream()

@@ -25,5 +25,5 @@ Two builds ran side by side on an idle machine, three times, and swapped cores e
 
 They were not measured apart.
 
-- **Less garbage.** In a profile, lists and lambdas for cases that a new row never has were over a third of a load's allocations. Two early returns avoid them, and are kept. We expected fewer pauses, and the pair had more. We did not find out why, and no gain is shown.
+- **Less garbage.** In a profile, lists and lambdas for cases that a new row never has were about a third of a load's allocations. Two early returns avoid them, and are kept. We expected fewer pauses, and the pair had more. We did not find out why, and no gain is shown.
 - **Earlier promotion.** Up to five sixths of what a pause copied had been copied before. With `experiments/one-machine/early-tenuring.patch` a pause took 6 ms, not 10. The p99 stayed within its old range, and wide queries might fill the old generation, so it is not kept.

@@ -27,6 +27,8 @@ Refusals are those of the 15 s after the site's first answer. Each row is one ru
 
 **Wrong guesses.** That the cores were simply too few: the same cores refuse nothing once the warm-up has ended. That the gateway's one timer thread was saturated: it was runnable half of the time.
 
+**Checked again,** with two sites of three replicas, no writes, and nine busy loops on the same three cores: 6.9 runnable threads a core. Each site was killed once, and served after about 42 s. None of 954 queries of 4 s was refused, 362 of them in the 15 s after that. The earlier code did not run there.
+
 **What is left.** A new node serves at once, since no query has waited for it, and on two cores its first queries can still run out of time. While a site is starting, an answer without it takes 0.8 s in place of 0.1, since the gateway gives it that long to come back.
 
 **Test.** `AllowanceTest`.

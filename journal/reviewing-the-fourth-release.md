@@ -27,3 +27,21 @@ We found no fault in `ControlRow`, the fence around old rules, the check of a de
 Brute force means the same as before. Its rows are sorted by start, it cuts only windows that compare those starts, and no verdict changes past a count's limit plus one.
 
 Clients of 0.2.0 can no longer read a binary export. The changelog says so.
+
+## A second review, of the changes after 47cc69f4
+
+It found no wrong cohort, loss or leak. It ran 897003e1 on two sites with one replica each, and without TLS.
+
+| What was run | Outcome |
+| --- | --- |
+| Ten cohorts of 0 to 500,000 members, with the years 1 to 9999. Pseudonyms had quotes, line breaks, formulas, emoji or 256 letters | JSON, the command, Python and R gave the input's rows. `unzip` and `zipfile` read each export, and its hash matched. |
+| All 699,326 of those patients through the Java client | Members and index dates equalled the JSON. |
+| Packed answers by role, with and without a missing site | Only those who may see members got them. |
+| 450 families of five FHIR records, with random merges, erasures and corrections in four deltas, and then a whole export | The stored observations matched a model after every load, also when dealt or with local ids. |
+| 150 such families, first loaded and merged by release 0.3.0 | The same after the upgrade. |
+| 200 OMOP visits, corrected and refreshed twice by 0.3.0 | That left 131 whole, and the reload gave 200. Answers had the note until then, and the old snapshot kept it. |
+| An event file and a dealt data set, behind two slow loads | Both waited about 166 s and were saved. |
+
+**One fault is open.** `unload` does not wait its turn at a busy site. It gave up after 122 s and said that no replica could be reached. It had removed nothing.
+
+We only read the changes to a merge's pin, a plan's charge, refusals in a burst, the tail's latest event and a load's garbage, and found no fault. No test checks that a query which is stopped after it has started gets no refund.

@@ -16,6 +16,8 @@ Two builds ran side by side on an idle machine, three times, and swapped cores e
 
 **The limit holds with or without the changes.** Against the warmer phase after the load, the worst ratios are 1.33 and 1.31, so the goal is missed. The earlier miss did not recur.
 
+One further run, of `d09aa21e`, had all 100 million rows. The p99 went from 52 to 67 ms, or 1.29 times. One sync stalled for 181 ms, and the slowest query took 208. Queries covered 195 of the load's 199 s, so they probably missed its last step.
+
 ## What a query waits for
 
 - **Not the disk,** which we had suspected. A small sync's p99 went from 1 ms to 4, and the slowest queries' snapshots from 4 to 6.

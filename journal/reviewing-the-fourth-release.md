@@ -42,6 +42,6 @@ It found no wrong cohort, loss or leak. It ran 897003e1 on two sites with one re
 | 200 OMOP visits, corrected and refreshed twice by 0.3.0 | That left 131 whole, and the reload gave 200. Answers had the note until then, and the old snapshot kept it. |
 | An event file and a dealt data set, behind two slow loads | Both waited about 166 s and were saved. |
 
-**One fault is open.** `unload` does not wait its turn at a busy site. It gave up after 122 s and said that no replica could be reached. It had removed nothing.
+**One fault was found.** `unload` did not wait its turn at a busy site. It gave up after 122 s and said that no replica could be reached. It had removed nothing. It was an ordinary call with a limit of 60 s, and now waits as a load does. Only a mock tested that fix.
 
 We only read the changes to a merge's pin, a plan's charge, refusals in a burst, the tail's latest event and a load's garbage, and found no fault. No test checks that a query which is stopped after it has started gets no refund.

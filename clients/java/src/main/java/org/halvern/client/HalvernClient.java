@@ -288,15 +288,21 @@ public final class HalvernClient implements AutoCloseable {
     return calls.call(ledger, method, path, body);
   }
 
-  /**
-   * Posts a body of any size to a site. Replicas that are busy with other loads have not failed, so
-   * it waits up to an hour for its turn, whatever the retry time.
-   */
+  /** Posts a body of any size to a site. It waits up to an hour for its turn among the loads. */
   public JsonNode uploadToSite(String site, String path, String contentType, BodyWriter body) {
+    return inTurn(() -> calls.upload(replicas(site), path, contentType, body));
+  }
+
+  JsonNode unloadAtSite(String site, String path) {
+    return inTurn(() -> calls.deleteInBulk(replicas(site), path));
+  }
+
+  /** Replicas that are busy with other loads have not failed, so the retry time does not apply. */
+  private static JsonNode inTurn(Supplier<JsonNode> change) {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        return calls.upload(replicas(site), path, contentType, body);
+        return change.get();
       } catch (Refusal refusal) {
         if (refusal.code() != ErrorCode.OVERLOADED
             || System.nanoTime() - startNanos > WAIT_FOR_TURN.toNanos()) {

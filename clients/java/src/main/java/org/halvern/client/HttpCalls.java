@@ -192,6 +192,20 @@ final class HttpCalls implements AutoCloseable {
         });
   }
 
+  /** Like an upload, it may take any time while its node is healthy. */
+  JsonNode deleteInBulk(Failover nodes, String path) {
+    HttpRequest.Builder request = json("DELETE", null);
+    return nodes.call(
+        retryTime,
+        (node, _) -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          return nodes
+              .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime, List.of())
+              .body()
+              .requireSuccess();
+        });
+  }
+
   @Override
   public void close() {
     http.close();

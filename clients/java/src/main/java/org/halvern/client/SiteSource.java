@@ -136,8 +136,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
   }
 
   public Unloaded unload() {
-    JsonNode reply =
-        once(newChangeId(), change -> client.callSite(site, "DELETE", path() + change, null));
+    JsonNode reply = once(newChangeId(), change -> client.unloadAtSite(site, path() + change));
     return ClientJson.MAPPER.convertValue(reply, Unloaded.class);
   }
 

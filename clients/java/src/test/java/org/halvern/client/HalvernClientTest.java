@@ -536,6 +536,29 @@ class HalvernClientTest {
   }
 
   @Test
+  void anUnloadWaitsForItsTurnToo() throws IOException {
+    var deletions = new CopyOnWriteArrayList<String>();
+    HttpHandler busy =
+        exchange -> {
+          if (!exchange.getRequestMethod().equals("DELETE")) {
+            reply(exchange, 200, "{\"generation\":1}");
+            return;
+          }
+          deletions.add(exchange.getRequestURI().toString());
+          if (deletions.size() < 3) {
+            reply(exchange, 503, "{\"error\":\"no\",\"code\":\"overloaded\"}");
+          } else {
+            reply(exchange, 200, "{\"version\":2,\"removed\":7,\"remarks\":[]}");
+          }
+        };
+    var site = new Endpoints(List.of(), List.of(), Map.of("a", List.of(node(busy))));
+    try (var client = new HalvernClient(site, "token", null, Duration.ZERO)) {
+      assertThat(new SiteSource(client, "a", "omop").unload().removed()).isEqualTo(7);
+      assertThat(deletions).hasSize(3).containsOnly(deletions.getFirst());
+    }
+  }
+
+  @Test
   void aBadRowAbortsTheLoadAndIsNotRetried() throws IOException {
     var runs = new AtomicInteger();
     var badRow = new Refusal(Refusal.Kind.BAD_INPUT, "a bad row");

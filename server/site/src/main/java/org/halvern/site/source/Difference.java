@@ -134,11 +134,12 @@ public final class Difference implements Closeable {
       try (var visits = new VisitNumbers(shared, folder, this::holdVisits)) {
         compare(visits.keptApartIn(load), shared, progress);
         visitRemarks = visits.remarks();
+        removeWhatGoes(shared);
+        leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
+        candidates = shared.changedRows().candidates();
+        shared.merged().follow(stored);
+        visits.followWithMovedCorrections();
       }
-      removeWhatGoes(shared);
-      leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
-      candidates = shared.changedRows().candidates();
-      shared.merged().follow(stored);
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {
         shared.corrections().requireNoOldOneGoes(stored, row -> goes(row, shared));

@@ -195,6 +195,14 @@ public final class StoredCorrections {
     return edit == null ? correction : edit.after();
   }
 
+  /** The live corrections that the load has given to another patient so far. */
+  List<Edit> moves() {
+    return revised.values().stream()
+        .filter(edit -> !edit.after().deleted())
+        .filter(edit -> !edit.after().patient().equals(edit.before().patient()))
+        .toList();
+  }
+
   boolean revisesAny() {
     return !revised.isEmpty();
   }

@@ -1,5 +1,6 @@
 package org.halvern.site.source;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LoadRecord;
 import org.halvern.formats.source.Original;
@@ -31,6 +33,7 @@ final class VisitCorrections {
   private final StoredCorrections corrections;
   private final NewestRows stored;
   private final LongObjectHashMap<OfVisit> visits = new LongObjectHashMap<>();
+  private final LongHashSet idKeys = new LongHashSet();
   private long heapBytes;
 
   VisitCorrections(BatchComparison.Shared shared) {
@@ -57,7 +60,8 @@ final class VisitCorrections {
             visits.put(key, new OfVisit());
           }
           visits.get(key).named.add(event);
-          heapBytes += Held.inEvent(event) + Held.inEntries(3);
+          idKeys.add(idKeyOf(event));
+          heapBytes += Held.inEvent(event) + Held.inEntries(4);
           charge.run();
         });
   }
@@ -87,6 +91,53 @@ final class VisitCorrections {
   boolean isOwn(Event event) {
     OfVisit visit = of(VisitDates.keyOf(event));
     return visit != null && visit.named.contains(event);
+  }
+
+  /** Whether one names a visit with the id of this event's, under any patient. */
+  boolean mayMoveToVisitOf(Event sent) {
+    return !idKeys.isEmpty() && idKeys.contains(idKeyOf(sent));
+  }
+
+  /** Those that the load has given to another patient. */
+  List<Edit> moves() {
+    return corrections.moves().stream()
+        .filter(move -> visits.containsKey(VisitDates.keyOf(move.before())))
+        .toList();
+  }
+
+  /**
+   * @param id the one that the load gives to its visit under the new patient
+   * @param isOfOthers whether another data set has a stored id under that patient
+   */
+  void followMove(Edit move, String id, Predicate<String> isOfOthers) {
+    Event correction = move.before();
+    String old = idOf(move.after());
+    if (old.equals(id)) {
+      return;
+    }
+    Set<String> had = visits.get(VisitDates.keyOf(correction)).had;
+    if (!isOfOthers.test(old) || had.contains(idOf(correction))) {
+      putInVisit(correction, id);
+    } else if (had.isEmpty()) {
+      stopAt(correction, id, "This load gives it to another patient, which may split it from that");
+    }
+  }
+
+  private void putInVisit(Event correction, String id) {
+    corrections.requireNoPartFor(correction.id());
+    corrections.revise(correction, event -> event.with(event.details().withVisit(id)));
+  }
+
+  private void stopAt(Event correction, String ownId, String doubt) {
+    request.stop(
+        ("at site %s, the corrected event %s has the visit_key %s, which is another data set's"
+                + " visit, and its own data set's visit is %s. %s. If so, correct its visit_key to"
+                + " %4$s and load again; if it belongs where it is, give --yes")
+            .formatted(request.site(), correction.id(), idOf(correction), ownId, doubt));
+  }
+
+  private static long idKeyOf(Event event) {
+    return VisitDates.keyOf("", VisitDates.asWritten(idOf(event)));
   }
 
   private static String idOf(Event event) {
@@ -203,15 +254,9 @@ final class VisitCorrections {
             || (had.isEmpty()
                 && met.contains(correction.id())
                 && request.hasRowsOfOlderRelease())) {
-          corrections.requireNoPartFor(correction.id());
-          corrections.revise(correction, event -> event.with(event.details().withVisit(id)));
+          putInVisit(correction, id);
         } else if (request.replacesEarlierRelease() || !request.holdsRows()) {
-          request.stop(
-              ("at site %s, the corrected event %s has the visit_key %s, which is another data"
-                      + " set's visit, and its own data set's visit is %s. An earlier load may have"
-                      + " split it from that. If so, correct its visit_key to %4$s and load again;"
-                      + " if it belongs where it is, give --yes")
-                  .formatted(request.site(), correction.id(), old, id));
+          stopAt(correction, id, "An earlier load may have split it from that");
         }
       }
     }

@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.source.LoadRecord;
@@ -59,6 +60,9 @@ final class VisitNumbers implements Closeable {
 
     /** The id under which the source has it already. */
     @Nullable String stored;
+
+    /** Its id in the load, kept only if a correction may move here. */
+    @Nullable String written;
 
     /** Ids that only look parted, since the load has them so. */
     Set<String> lookalikes = Set.of();
@@ -124,11 +128,8 @@ final class VisitNumbers implements Closeable {
     }
     sent.finish();
     addStoredPatients();
-    scan(SourceRows.named(request.name()), this::noteOwn);
-    if (!request.order().insteadOf().isEmpty()) {
-      scan(SourceRows.named(request.order().insteadOf()), VisitNumbers::noteHad);
-    }
-    others.forEach(source -> scan(source, VisitNumbers::noteOther));
+    scanOwn(withVisits, this::noteOwn);
+    others.forEach(source -> scan(source, withVisits, VisitNumbers::noteOther));
     try (NewestRows.Finder finder = stored.new Finder()) {
       for (var visit : visits.values()) {
         noteCorrections(visit.value, finder);
@@ -141,7 +142,7 @@ final class VisitNumbers implements Closeable {
         onOtherDays++;
       }
     }
-    boolean sharesIds = onSameDays > onOtherDays;
+    boolean sharesIds = sharesIds();
     for (var visit : visits.values()) {
       followWithCorrections(visit.value, sharesIds);
     }
@@ -155,6 +156,26 @@ final class VisitNumbers implements Closeable {
     };
   }
 
+  /** Only the comparison of the whole load shows which corrections go to another patient. */
+  void followWithMovedCorrections() {
+    List<Edit> moves = corrections.moves();
+    var formerPatients = new RoaringBitmap();
+    moves.forEach(move -> formerPatients.add(patients.numberOf(move.before().patient())));
+    scanOwn(formerPatients, VisitNumbers::noteHad);
+    for (Edit move : moves) {
+      Visit visit = visits.get(VisitDates.keyOf(move.after()));
+      if (visit != null
+          && visit.written != null
+          && !visit.lookalikes.contains(move.after().details().visit())) {
+        corrections.followMove(move, idOf(visit, visit.written, sharesIds()), visit::othersHave);
+      }
+    }
+  }
+
+  private boolean sharesIds() {
+    return onSameDays > onOtherDays;
+  }
+
   /** What the majority decided, if that made a difference. It is a guess. */
   List<String> remarks() {
     if (onOtherDays == 0) {
@@ -166,7 +187,7 @@ final class VisitNumbers implements Closeable {
             "Of the visits whose patient and id another data set has too, %,d lie on the same days and %,d on other days. %s",
             onSameDays,
             onOtherDays,
-            onSameDays > onOtherDays
+            sharesIds()
                 ? "So the data sets are taken to share their ids, and each such pair counts as one visit."
                 : "So those on other days are taken for different visits, and have their first date added to their id."));
   }
@@ -183,20 +204,28 @@ final class VisitNumbers implements Closeable {
     if (ListedPatient.isOne(event)) {
       listed.add(patients.numberOf(request.patient(event.patient())));
     }
-    int patient =
-        namesVisit(event)
-            ? patients.numberOf(request.patient(event.patient()))
-            : PatientTable.ABSENT;
+    if (!namesVisit(event)) {
+      return;
+    }
+    int patient = patients.numberOf(request.patient(event.patient()));
+    boolean mayGainCorrection = corrections.mayMoveToVisitOf(event);
     if (patient != PatientTable.ABSENT) {
       withVisits.add(patient);
-      Visit visit = visitOf(request.patient(event.patient()), event);
-      visit.own.note(event);
-      String id = event.details().visit();
-      if (isParted(id)) {
-        visit.lookalikes = Sets.union(visit.lookalikes, Set.of(id)).immutableCopy();
-      } else if (visit.corrected != null) {
-        visit.corrected.noteSent(event);
-      }
+    } else if (!mayGainCorrection) {
+      return;
+    }
+    Visit visit = visitOf(request.patient(event.patient()), event);
+    visit.own.note(event);
+    String id = event.details().visit();
+    if (isParted(id)) {
+      visit.lookalikes = Sets.union(visit.lookalikes, Set.of(id)).immutableCopy();
+      return;
+    }
+    if (mayGainCorrection) {
+      visit.written = id;
+    }
+    if (visit.corrected != null) {
+      visit.corrected.noteSent(event);
     }
   }
 
@@ -243,12 +272,20 @@ final class VisitNumbers implements Closeable {
     }
   }
 
-  private void scan(SourceRows source, BiConsumer<Visit, Event> action) {
-    if (!withVisits.isEmpty()) {
+  /** Also notes the ids of the source whose place the load takes. */
+  private void scanOwn(RoaringBitmap ofPatients, BiConsumer<Visit, Event> action) {
+    scan(SourceRows.named(request.name()), ofPatients, action);
+    if (!request.order().insteadOf().isEmpty()) {
+      scan(SourceRows.named(request.order().insteadOf()), ofPatients, VisitNumbers::noteHad);
+    }
+  }
+
+  private void scan(SourceRows source, RoaringBitmap ofPatients, BiConsumer<Visit, Event> action) {
+    if (!ofPatients.isEmpty()) {
       stored.scan(
           source,
           stored.new Marks(),
-          withVisits::contains,
+          ofPatients::contains,
           row -> {
             Event event = row.event();
             if (!event.details().visit().isEmpty() && !VisitCorrections.isOne(event)) {

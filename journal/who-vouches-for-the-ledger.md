@@ -109,6 +109,7 @@ An answer in doubt called every site missing, so nobody could tell from it which
 **The judge** now fails an answer that calls a sound site missing in doubt, even with most sites away, which it excused before it was loosened. Its only exception is the last row. The wider excuse stays for the first two rows alone: `withheldSites`, and refused tokens. With the former it demands that no site was read, that there are no bounds, and that no dead site is among them.
 
 **A site that never started** is now the only one that is named, but its answers are as empty. `DeletedSiteTest` is the history that looks the same, so ending that wait would bring its loss back. [The other waits](pacts-of-the-ledger.md#a-second-look-at-the-waits) stay too.
+Answers first had such a site in `lostSites`, as if it were retired, and so advised a new snapshot, which failed alike. It is now only missing.
 
 ## A doubt that outlived its rebuild
 

@@ -49,6 +49,8 @@ final class DeletedSiteTest {
     startAndHearSiteA();
 
     assertThat(ask()).isInstanceOf(Answer.Incomplete.class);
+    assertThat(CLUSTER.run("query", "\"A\"").out())
+        .contains("late", "Once the sites are back, ask again on a new snapshot");
     assertThat(CLUSTER.run("retire-site", "--site", "late", "--yes").err())
         .contains("may be the last to know");
     CLUSTER.run("retire-site", "--site", "late", "--yes", "--lose-withdrawals").succeeded();

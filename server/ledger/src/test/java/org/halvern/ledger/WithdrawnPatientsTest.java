@@ -78,6 +78,20 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   @Test
+  void aSiteThatNeverStartedIsAwaitedAndNotLost() {
+    ledger.review(
+        Review.newBuilder()
+            .setAfterRestart(true)
+            .addAllConfiguredSites(List.of("a", "b", "c", "late"))
+            .addAllConfirmedSites(List.of("a", "b", "c")));
+
+    Snapshots.Found meanwhile = found(ledger.newest());
+    assertThat(meanwhile.absentSites()).containsExactly("late");
+    assertThat(meanwhile.canBeFinished()).isFalse();
+    assertThat(meanwhile.lostSites()).isEmpty();
+  }
+
+  @Test
   void aLedgerThatMayHaveForgottenAnUndoGivesNoUpperBound() {
     Snapshot old = ledger.newest();
     act(Order.HIDE, a, b);

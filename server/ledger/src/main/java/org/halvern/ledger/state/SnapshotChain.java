@@ -111,7 +111,7 @@ final class SnapshotChain {
     Cut.Builder found = cut.toBuilder().setId(ids.of(cut));
     for (Version version : cut.getVersionsList()) {
       String site = version.getSite();
-      if (!sites.isActive(site) || (!version.getUnknown() && isKnownLost(cut, version))) {
+      if (sites.isRetired(site) || (!version.getUnknown() && isKnownLost(cut, version))) {
         found.addGoneSites(site).addLostSites(site);
       } else if (version.getUnknown()
           || cut.getSequence() >= recovery.doubtedFrom().getOrDefault(site, Long.MAX_VALUE)) {

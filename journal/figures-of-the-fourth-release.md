@@ -2,6 +2,45 @@
 
 [Benchmarks](../docs/benchmarks.md) has the tables. Its longer form, with every figure of the commits between 0.3.0 and this release, is `git show 9b94e471:docs/benchmarks.md`.
 
+## What the tables of `1c59151c` leave out
+
+No query was refused and no checked answer was wrong: 39 a turn beside 0.3.0, and 37 beside `102c307`. The two comparisons ran on different machines.
+
+**The host was busy during the comparison with 0.3.0**, less so with each turn. 0.3.0 went first in each pair, so the times flatter this release. The last row shows it.
+
+| | 0.3.0 | `1c59151c` |
+| --- | --- | --- |
+| A wide query's summaries, kB | 2,377 | 1,176 |
+| Everyday p99, ms | 158, 147, 129 | 138, 126, 128 |
+| A count's p50, ms | 63, 58, 53 | 63, **59, 59** |
+| The page's p50, ms | 109, 96, 78 | 92, 84, 77 |
+| Members' p50, ms | 60, 60, 54 | **66**, 55, **62** |
+| The slowest index dates, ms | 95, 110, 89 | **106, 131, 116** |
+| CPU of index dates, ms | 529, 621, 494 | **617, 747, 773** |
+| An export's p50, ms | 75, 72, 66 | **79**, 65, **70** |
+| The slowest export, ms | 268, 249, 217 | 133, 137, 116 |
+| The p50 in 5 s under writes, ms | 117, 67, 73 | **163, 80**, 63 |
+| The slowest query meanwhile, ms | 571, 396, 363 | 546, 316, 258 |
+| Cores meanwhile | 11.0, 9.4, 9.6 | **12.7, 11.6, 10.0** |
+| Writes alone: p99, ms | 138, 124, 117 | 119, 108, 108 |
+| Cores meanwhile | 5.1, 4.2, 2.9 | **6.7, 5.3, 5.2** |
+| The whole turn, core-seconds | 2,066, 2,029, 1,854 | 1,377, 1,329, 1,201 |
+| Core-seconds spent waiting for the host | 1,222, 297, 128 | 449, 153, 73 |
+
+| | `102c307` | `1c59151c` |
+| --- | --- | --- |
+| A wide count's summaries, kB | 3,903 | 864 |
+| Everyday p50, ms | 49, 39, 40 | **56, 48, 46** |
+| Everyday p99, ms | 104, 87, 108 | 93, **96**, 85 |
+| The slowest count in 5 s under writes, ms | 399, 298, 336 | 237, 242, 227 |
+| Cores meanwhile | 14.1, 12.2, 11.7 | 9.4, 8.1, 8.3 |
+| A write's p50, ms | 34, 32, 31 | **36, 34, 33** |
+| `up` of a new cluster, s | 4.2, 3.7, 3.5 | 4.2, **4.0, 4.3** |
+| The whole turn, core-seconds | 1,184, 1,022, 976 | **1,243, 1,145, 1,103** |
+| Core-seconds spent waiting for the host | 11, 2, 1 | 6, 5, 2 |
+
+The sections below are of `633ca0b1`, before [the compilers' thresholds changed](what-the-compilers-did.md).
+
 ## A check that did not end
 
 Turns on the kept-back shapes ran out of time after their queries, and lost their figures. On 9,000 patients the check was still at one chronic patient after 130 s. Two thread dumps both showed `Steps.count` in the reference: a count of events, codes or dates scanned the whole term for each step, and such a patient has 200,000 events.
@@ -24,11 +63,25 @@ The first comparison asked its queries of a new cluster: ordinary shapes, 12 sit
 | `up` of a new cluster | 10,170, 9,983, 9,801 | 4,591, 4,939, 4,865 |
 
 A new cluster's nodes now skip their own warm-up, which halves `up`. We guessed that this was the whole loss, and moved the turn's restart before its queries, so that both builds warm up.
-**The guess was at most half right.** In the final comparison, on kept-back shapes and twice the patients, a count still took 1.33 times the CPU, where it had taken 1.57.
+**The guess was at most half right.** On `633ca0b1`, with kept-back shapes and twice the patients, a count still took 1.33 times the CPU, where it had taken 1.57.
 
-The rest was not profiled. [An earlier profile](a-wide-querys-floor.md) of such a cluster found mostly compilers, and with a warm-up of 15 s, 250 queries and 100,000 patients, `91b97b2c` took 249, 314 and 334 ms against 258, 299 and 264. So more code to compile is the likely cause. These short turns show a cluster's first minute, and not its steady state.
+The rest was not profiled. [An earlier profile](a-wide-querys-floor.md) of such a cluster found mostly compilers, and with a warm-up of 15 s, 250 queries and 100,000 patients, `91b97b2c` took 249, 314 and 334 ms against 258, 299 and 264. So we blamed more code to compile, [wrongly](what-the-compilers-did.md). These short turns show a cluster's first minute, and not its steady state.
 
-What the final comparison's table leaves out:
+The comparison on kept-back shapes:
+
+| ms | 0.3.0, `669f24e8` | `633ca0b1` |
+| --- | --- | --- |
+| The mix's p99 | 469, 503, 476 | 213, 287, 201 |
+| Everyday p50 | 53, 56, 55 | **59, 63, 56** |
+| The page's request, p99 | 1,772, 1,826, 1,737 | 267, 304, 265 |
+| Its CPU; target a fifth | 1,534, 1,527, 1,489 | **1,234, 1,362, 1,269** |
+| A count, p99 | 119, 111, 102 | **131, 175, 131** |
+| Its CPU; target 0.6 times | 406, 398, 368 | **497, 565, 528** |
+| Index dates, p50 | 56, 62, 51 | **70, 85, 66** |
+| A write, p50 | 46, 46, 45 | 37, 37, 36 |
+| Loading 3 million events | 8,141, 6,599, 7,433 | 6,547, 7,109, 6,381 |
+| Starting three new sites | 9,437, 9,915, 9,369 | 4,589, 4,840, 4,497 |
+| Restarting the 12 | 14,530, 14,062, 14,490 | **15,163, 14,974, 14,884** |
 
 | | 0.3.0 | `633ca0b1` |
 | --- | --- | --- |
@@ -49,9 +102,19 @@ Other tenants of the host took some CPU in the first and third turns of 0.3.0 an
 ## Against the first whole version
 
 Today's `bench` drives `102c307` unchanged, and that answers all 44 kept-back shapes as counts. It has no page's request. Each turn checked 37 answers, and none was wrong or refused.
-**At this small size, just after a restart, the first version is ahead on most figures.** Its nodes restart in under a third of the time, and a count takes 0.6 of the CPU. Neither gap was profiled, and no larger or warmer cluster was compared.
+**At this small size, just after a restart, the first version was ahead of `633ca0b1` on most figures.** Its nodes restart in under a third of the time, and a count takes 0.6 of the CPU. Neither gap was profiled, and no larger or warmer cluster was compared.
 
-| Beside the table in the benchmarks | `102c307` | `633ca0b1` |
+| | `102c307` | `633ca0b1` |
+| --- | --- | --- |
+| A count's p50, ms | 65, 64, 68 | **75, 85, 68** |
+| Its p99 | 337, 335, 360 | 299, 263, 271 |
+| Its CPU | 620, 594, 591 | **1,005, 992, 873** |
+| A write's p99 | 76, 73, 70 | **107, 108, 105** |
+| Cores for writes | 11.3, 10.4, 10.2 | 6.0, 4.9, 4.4 |
+| Loading, s | 10.4, 8.2, 8.2 | **11.1, 11.6, 8.9** |
+| Restarting, s | 4.5, 4.7, 4.2 | **15.9, 16.3, 15.8** |
+
+| More figures | `102c307` | `633ca0b1` |
 | --- | --- | --- |
 | A wide count's summaries, kB | 3,903 | 864 |
 | The slowest count in 5 s under writes, ms | 637, 498, 424 | 358, 337, 258 |

@@ -39,6 +39,17 @@ No query was refused and no checked answer was wrong: 39 a turn beside 0.3.0, an
 | The whole turn, core-seconds | 1,184, 1,022, 976 | **1,243, 1,145, 1,103** |
 | Core-seconds spent waiting for the host | 11, 2, 1 | 6, 5, 2 |
 
+### Beside DuckDB
+
+```sh
+experiments/one-machine/run create big 12 1 150000
+experiments/one-machine/run duckdb big --shapes everyday --kept-back --queries 100 --timeout 5 --memory-gib 50 --warm-up 30
+```
+
+The second command ran three times, on 75,404,253 events and 32 idle cores, and restarted the cluster each time. Size and warm-up were cut to fit the time left. DuckDB finished every query, and all 100 counts were equal in each run.
+
+**Halvern's median is 1.7 to 1.8 times DuckDB's**, and its p90 is 31, 34 and 37 ms against 30 each time. This was not profiled. The earlier comparison that Halvern won had 12 times the events, 60 sites, ordinary shapes and a warm-up of 150 s, so the two say nothing about a change between their commits.
+
 The sections below are of `633ca0b1`, before [the compilers' thresholds changed](what-the-compilers-did.md).
 
 ## A check that did not end
@@ -133,4 +144,4 @@ On `633ca0b1` the usual size stopped at the same command, until we ended it. The
 
 ## Not measured
 
-Flat events and ATLAS definitions were not timed beside DuckDB on this release, for lack of time.
+ATLAS definitions, and more than 75 million flat events, were not timed beside DuckDB on this release, for lack of time.

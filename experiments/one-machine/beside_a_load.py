@@ -39,7 +39,8 @@ def start(cores: str, *words: object) -> subprocess.Popen[bytes]:
 
 
 def finish(*commands: subprocess.Popen[bytes]) -> None:
-    if any([command.wait() for command in commands]):
+    codes = [command.wait() for command in commands]
+    if any(codes):
         sys.exit((folder / "output").read_text()[-1500:])
 
 
@@ -58,7 +59,9 @@ def fill() -> None:
     # No query names the file's codes, so the answers can still be checked.
     with rows.open("w") as file:
         rename = 'FNR > 1 { $5 = "X" $5 } NR == 1 || FNR > 1'
-        subprocess.run(["awk", "-F,", "-v", "OFS=,", rename, *(part / "a.csv" for part in parts)], stdout=file, check=True)
+        subprocess.run(
+            ["awk", "-F,", "-v", "OFS=,", rename, *(part / "a.csv" for part in parts)], stdout=file, check=True
+        )
     for part in parts:
         shutil.rmtree(part)
 
@@ -102,7 +105,9 @@ def report(name: str, began: float, first: float, last: float) -> None:
             parts.append((outside, stats["queuedMillis"], stats["snapshotMillis"], stats["millis"] - before))
     print("  client, queue, snapshot, rounds:", *(f"{statistics.mean(part):.0f}" for part in zip(*parts, strict=True)))
     print("  at s:", *sorted(round(float(row["dueMillis"]) / 1000) for row in slowest))
-    print("  sync p50 p99 most", quantiles([ms for at, ms in syncs if 0 < at - began < seconds], 0.5, 0.99, 1), end="; ")
+    print(
+        "  sync p50 p99 most", quantiles([ms for at, ms in syncs if 0 < at - began < seconds], 0.5, 0.99, 1), end="; "
+    )
     for node in "a-1", "gateway-1", "ledger-1":
         log = cluster / f"{(cluster / f'run/{node}.pid').read_text().split()[0]}.pauses"
         pauses = [int(ns) / 1e6 for at, _, ns in PAUSE.findall(log.read_text()) if 0 < int(at) / 1000 - began < seconds]

@@ -72,6 +72,22 @@ final class MergedVisitsTest {
   }
 
   @Test
+  void theLoadStopsIfItsOwnVisitWouldTakeTheChosenId() throws IOException {
+    loadWards("old");
+    load("clinic", OLD, PLAIN, FIXED).succeeded();
+    correctInto(visitOf("old", "ward"));
+    List<Event> before = sites.events();
+
+    assertThat(merge("clinic").expect(2).err()).contains(sites.only("old", "LOINC:fixed").id());
+    assertThat(sites.events()).isEqualTo(before);
+
+    merge("wards").succeeded();
+    merge("clinic").succeeded();
+    assertThat(withCorrectionBeside("ward")).containsExactly("new");
+    assertThat(withCorrectionBeside("plain")).isEmpty();
+  }
+
+  @Test
   void theLoadStopsIfNoRowIsLeftToSayWhoseVisitItWas() throws IOException {
     loadWards("new");
     load("clinic", OLD, FIXED).succeeded();

@@ -45,7 +45,7 @@ So the system does miss that limit, more by pauses than by wide queries. The tes
 
 ## The release
 
-[Benchmarks](../docs/benchmarks.md#at-full-size) has the run of 633ca0b1. It misses every limit on latency. None of 45 checked answers was wrong.
+`git show 47cc69f4:docs/benchmarks.md` has the run of 633ca0b1. It misses every limit on latency. None of 45 checked answers was wrong.
 
 | | 80fedbfb | 633ca0b1 |
 | --- | --- | --- |

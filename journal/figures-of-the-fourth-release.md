@@ -145,3 +145,8 @@ On `633ca0b1` the usual size stopped at the same command, until we ended it. The
 ## Not measured
 
 ATLAS definitions, and more than 75 million flat events, were not timed beside DuckDB on this release, for lack of time.
+
+## The commands that had not finished
+
+After the erasure was mended, `sizes.py` ran to its end at the usual size on `c3658867`, on a busy machine. `withdraw --erase` took 25 s. The Python and R packages were not installed, so their calls went untimed. One check failed, and was itself wrong: the list of withdrawals has an entry for the latest act.
+At ten times the size, the last steps ran alone on `1c59151c`, with only the study's million people loaded. `withdraw` of 10,000 took 1.9 s, `--erase` 8.5, `layout` of 600 sites 1.4 and `bundle` 10.5. No run at that size has done every step.

@@ -11,6 +11,6 @@
 - **What failed.** The first fix passed over every row past revision 1. It mended no stored split, and hid a visit whose only event was corrected, so another data set's visit of that id joined it.
 - **What was rejected.** Only moving the correction to the parted id would leave a feed's events outside. Only restoring the plain id would split off corrections that were made from a later export.
 - **A merge split them too.** If one load both moved a correction to another patient, as a FHIR merge does, and changed its visit's id, the correction kept the old id, since it was looked for under its former patient. We had first left that as a limit. Moved corrections now follow once the whole load is compared. If the old id is another data set's under the new patient, the source's rows under the former one tell whether the correction chose it. If there are none, the load stops and names the event.
-- **And a merge could join them wrongly.** A review of that fix found it. A correction had chosen another data set's visit, and its own data set merged first, so its own visit took that id. Such a load now stops.
+- **And a merge could join them wrongly.** A review of that fix found it. A correction had chosen another data set's visit, and its own data set merged first, so it landed in its own visit. Such a load now stops. The first stop missed a chosen visit with a parted id.
 - **Cost.** At a site with several data sets, a load holds the live corrections that name a visit, charged at about 1 KB each. Not timed.
 - **Tests.** `VisitsOfEarlierReleasesTest`, on folders that those releases wrote, five tests of visits in `CorrectedRowsTest`, and `MergedVisitsTest`.

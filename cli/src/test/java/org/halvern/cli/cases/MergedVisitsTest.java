@@ -5,6 +5,7 @@ import static org.halvern.cli.cases.Fhir.mergedInto;
 import static org.halvern.cli.cases.Fhir.patient;
 import static org.halvern.cli.cases.Hospitals.corrected;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,10 +72,16 @@ final class MergedVisitsTest {
     assertThat(withCorrectionBeside("plain")).isEmpty();
   }
 
-  @Test
-  void theLoadStopsIfItsOwnVisitWouldTakeTheChosenId() throws IOException {
-    loadWards("old");
-    load("clinic", OLD, PLAIN, FIXED).succeeded();
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theLoadStopsIfTheChosenVisitStaysBehind(boolean isParted) throws IOException {
+    if (isParted) {
+      load("clinic", OLD, PLAIN, FIXED).succeeded();
+      loadWards("old");
+    } else {
+      loadWards("old");
+      load("clinic", OLD, PLAIN, FIXED).succeeded();
+    }
     correctInto(visitOf("old", "ward"));
     List<Event> before = sites.events();
 
@@ -82,7 +89,14 @@ final class MergedVisitsTest {
     assertThat(sites.events()).isEqualTo(before);
 
     merge("wards").succeeded();
-    merge("clinic").succeeded();
+    if (isParted) {
+      // The wards' visit has lost the id that the correction names.
+      merge("clinic").expect(2);
+      merge("clinic", "--yes").succeeded();
+      correctInto("new", visitOf("new", "ward"));
+    } else {
+      merge("clinic").succeeded();
+    }
     assertThat(withCorrectionBeside("ward")).containsExactly("new");
     assertThat(withCorrectionBeside("plain")).isEmpty();
   }
@@ -113,8 +127,10 @@ final class MergedVisitsTest {
     load("wards", patient(patient, 1, ""), inVisit("ward", patient, 2015)).succeeded();
   }
 
-  private Run merge(String source) throws IOException {
-    return load(source, patient("old", 2, mergedInto("new")), patient("new", 1, ""));
+  private Run merge(String source, Object... options) throws IOException {
+    List<String> both = List.of(patient("old", 2, mergedInto("new")), patient("new", 1, ""));
+    Path export = sites.folder("all.ndjson", Fhir.lines(both));
+    return sites.load(Lists.asList(export, "--source=" + source, options).toArray());
   }
 
   private Run load(String source, String... resources) throws IOException {
@@ -123,7 +139,11 @@ final class MergedVisitsTest {
   }
 
   private void correctInto(String visit) {
-    Event event = sites.only("old", "LOINC:fixed");
+    correctInto("old", visit);
+  }
+
+  private void correctInto(String patient, String visit) {
+    Event event = sites.only(patient, "LOINC:fixed");
     sites.write("a", corrected(event, event.time(), 4).with(event.details().withVisit(visit)));
   }
 

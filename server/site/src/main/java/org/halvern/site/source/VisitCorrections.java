@@ -113,15 +113,18 @@ final class VisitCorrections {
     Event correction = move.before();
     String old = idOf(move.after());
     Set<String> had = visits.get(VisitDates.keyOf(correction)).had;
+    if (!isOfOthers.test(old) && !had.isEmpty() && !had.contains(idOf(correction))) {
+      request.stop(
+          ("at site %s, the corrected event %s has the visit_key %s, which is not its own data"
+                  + " set's visit. This load gives it to another patient, without that visit. Load"
+                  + " the other data set's merge first. If it still stops, --yes puts the event in"
+                  + " its own visit, and you can then correct its visit_key")
+              .formatted(request.site(), correction.id(), old));
+    }
     if (old.equals(id)) {
-      if (!isOfOthers.test(old) && !had.isEmpty() && !had.contains(idOf(correction))) {
-        request.stop(
-            ("at site %s, the corrected event %s has the visit_key %s, which is not its own data"
-                    + " set's visit. This load gives it to another patient, for whom it is. Load the"
-                    + " other data set's merge first; if it belongs in its own visit, give --yes")
-                .formatted(request.site(), correction.id(), old));
-      }
-    } else if (!isOfOthers.test(old) || had.contains(idOf(correction))) {
+      return;
+    }
+    if (!isOfOthers.test(old) || had.contains(idOf(correction))) {
       putInVisit(correction, id);
     } else if (had.isEmpty()) {
       stopAt(correction, id, "This load gives it to another patient, which may split it from that");

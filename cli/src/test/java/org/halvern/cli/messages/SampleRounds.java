@@ -40,9 +40,15 @@ final class SampleRounds {
               .patients(12, List.of("a", "b")).stream().map(SampleRounds::inFirstRange).toList());
   private final Map<String, SiteMatcher> matchers = new TreeMap<>();
   private final Samples samples;
+  private final int records;
   private int calls;
 
   SampleRounds(Samples samples) {
+    this(samples, RecordCodec.VERSION);
+  }
+
+  SampleRounds(Samples samples, int records) {
+    this.records = records;
     this.samples = samples;
   }
 
@@ -80,16 +86,20 @@ final class SampleRounds {
     var version = sites.snapshot().sites().get(site);
     SitePatients patients = new SitePatients();
     patients.catchUp(version.patientCount(), sites.names(site)::get);
-    Request request = RecordCodec.decode(asked, Request.class);
+    Request request =
+        RecordCodec.decode(
+            RecordCodec.encode(RecordCodec.decode(asked, Request.class), records), Request.class);
     Slice reply =
         RecordCodec.encode(
             matchers
                 .computeIfAbsent(site, SiteMatcher::new)
-                .answer(request, version, sites.timelines(site), patients, Workers.THIS_THREAD));
+                .answer(request, version, sites.timelines(site), patients, Workers.THIS_THREAD),
+            records);
     String name = "call-%03d-".formatted(++calls);
     // A plan lists its sets in no fixed order, so only its layout is kept.
     samples.add(
-        name + "asked", RecordCodec.encode(request.withPlan("", Slice.of(new byte[0]))).toArray());
+        name + "asked",
+        RecordCodec.encode(request.withPlan("", Slice.of(new byte[0])), records).toArray());
     samples.add(name + "reply", reply.toArray());
     return reply;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.halvern.match.wire.RecordCodec;
 
 /** The messages of one version of a format, by name: their layouts, and bytes of each. */
 final class Samples {
@@ -69,8 +70,12 @@ final class Samples {
 
   /** Adds all by which {@code RecordCodec} numbers a type's fields, cases and constants. */
   void addRecords(Type type) {
+    addRecords(type, RecordCodec.VERSION);
+  }
+
+  void addRecords(Type type, int version) {
     if (type instanceof ParameterizedType collection) {
-      addRecords(collection.getActualTypeArguments()[0]);
+      addRecords(collection.getActualTypeArguments()[0], version);
       return;
     }
     Class<?> plain = (Class<?>) type;
@@ -83,6 +88,9 @@ final class Samples {
       Stream.of(plain.getEnumConstants()).forEach(each -> layout.add(((Enum<?>) each).name()));
     } else if (plain.isRecord()) {
       for (RecordComponent part : plain.getRecordComponents()) {
+        if (RecordCodec.addedIn(part) > version) {
+          continue;
+        }
         layout.add(
             part.getAnnotatedType().toString().replaceAll("\\b([a-z]+\\.)+", "")
                 + " "
@@ -91,12 +99,15 @@ final class Samples {
       }
     } else if (plain.isSealed()) {
       for (Class<?> each : plain.getPermittedSubclasses()) {
+        if (RecordCodec.addedIn(each) > version) {
+          continue;
+        }
         layout.add(each.getSimpleName());
         inside.add(each);
       }
     }
     byName.put(plain.getName(), layout.toString());
-    inside.forEach(this::addRecords);
+    inside.forEach(each -> addRecords(each, version));
   }
 
   List<String> lines() {

@@ -186,7 +186,7 @@ final class Analyzer {
     Meaning entries = links(chain, rows);
     ParserRuleContext clause = Exits.firstOf(chain);
     if (clause != null) {
-      Meaning periods = new Exits(this, filters.scale()).apply(entries, chain, clause.getStart());
+      Meaning periods = new Exits(this, filters).apply(entries, chain, clause.getStart());
       if (periods.asCohort().periods().filter(Exits::canRemove).isPresent()) {
         rows.add(() -> source.excerpt(clause.getStart(), chain.getStop()), periods);
       } else if (filters.asWritten()

@@ -23,7 +23,7 @@ import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
 /** Gives LASTING UNTIL, JOINED WITHIN and CLIPPED their meaning. */
-record Exits(Analyzer analyzer, TimeScale scale) {
+record Exits(Analyzer analyzer, Filters filters) {
   /** The first of those clauses, if the chain has any. */
   static @Nullable ParserRuleContext firstOf(CohortContext chain) {
     return chain.lasting() != null
@@ -65,9 +65,13 @@ record Exits(Analyzer analyzer, TimeScale scale) {
     long gap = chain.joined() == null ? 0 : Literals.seconds(chain.joined().duration());
     Range clip = chain.clipped() == null ? Range.ALWAYS : clip(chain.clipped(), false);
     Range dates = chain.clipped() == null ? Range.ALWAYS : clip(chain.clipped(), true);
+    int firstAhead = chain.clipped() == null ? 0 : filters.ahead(chain.clipped().first);
+    int lastAhead = chain.clipped() == null ? 0 : filters.ahead(chain.clipped().last);
     Cohort cohort =
         onLeftmost(
-            entries.asCohort(), pattern -> new Pattern.Periods(pattern, all, gap, clip, dates), at);
+            entries.asCohort(),
+            pattern -> new Pattern.Periods(pattern, all, gap, clip, dates, firstAhead, lastAhead),
+            at);
     return cohort instanceof Cohort.Matching(Pattern periods)
         ? new Matches(periods, false, null, size)
         : new Patients(cohort, size);
@@ -103,10 +107,10 @@ record Exits(Analyzer analyzer, TimeScale scale) {
   }
 
   private boolean isLocalDate(@Nullable Token limit) {
-    return scale == TimeScale.LOCAL_DATES && limit != null && Literals.isDateAlone(limit);
+    return filters.scale() == TimeScale.LOCAL_DATES && limit != null && Literals.isDateAlone(limit);
   }
 
   private long onClock(long time) {
-    return scale == TimeScale.BY_DAY ? Times.startOfDay(time) : time;
+    return filters.byDay() ? Times.startOfDay(time) : time;
   }
 }

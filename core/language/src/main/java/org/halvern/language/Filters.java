@@ -68,6 +68,11 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
     return valued;
   }
 
+  /** The offset of a query's time, where the scale compares local clocks beside instants. */
+  int ahead(@Nullable Token time) {
+    return time != null && scale() == TimeScale.LOCAL_DATES ? Literals.ahead(time) : 0;
+  }
+
   /** The times that pass. */
   Range times(TimeLimitContext limit) {
     long time = Literals.time(limit.time);

@@ -91,7 +91,8 @@ record Guards(Analyzer analyzer, Filters filters, Pattern step) {
     Anchor edge = Literals.anchor(test.anchor());
     if (test.window() == null) {
       return steps(
-          test.timeLimit().stream().map(limit -> new Guard.Timed(edge, times(limit), false)));
+          test.timeLimit().stream()
+              .map(limit -> new Guard.Timed(edge, times(limit), false, filters.ahead(limit.time))));
     }
     if (edge == Anchor.START || anchorOf(test.window()) == Anchor.END) {
       throw QueryTokens.error(

@@ -85,6 +85,11 @@ final class Literals {
     return seconds;
   }
 
+  /** By how many seconds the clock of a text that {@link #time} takes is ahead of UTC. */
+  static int ahead(Token quoted) {
+    return OffsetDateTime.parse(text(quoted), TIME).getOffset().getTotalSeconds();
+  }
+
   /** Of a text that {@link #time} takes. */
   static boolean isDateAlone(Token quoted) {
     return text(quoted).indexOf(':') < 0;

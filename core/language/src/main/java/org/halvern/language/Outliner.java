@@ -58,7 +58,14 @@ record Outliner(Origins origins, TimeWords times, SelectorWords words) {
       case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
           new Outline.Picked(
               first ? Pick.FIRST : Pick.LAST, of(of), kept.equals(of) ? "" : "if " + label(kept));
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
+      case Pattern.Periods(
+              Pattern entries,
+              List<Exit> exits,
+              long gap,
+              Range clip,
+              Range dates,
+              int _,
+              int _) ->
           new Outline.Periods(
               of(entries),
               exits.stream().map(this::label).toList(),

@@ -40,12 +40,12 @@ final class StudyGuardWords {
               && offsets.max() >= 0
               && offsets.max() < FOREVER ->
           observed(offsets);
-      case Guard.Timed(Anchor edge, Range range, boolean relative)
+      case Guard.Timed(Anchor edge, Range range, boolean relative, int _)
           when relative && edge == Anchor.END ->
           range.equals(new Range(-FOREVER, LONGEST))
               ? fact("it has an end date")
               : range.equals(new Range(LONGEST + 1, FOREVER)) ? fact("it has no end date") : null;
-      case Guard.Timed(Anchor edge, Range range, boolean relative)
+      case Guard.Timed(Anchor edge, Range range, boolean relative, int _)
           when !relative && (range.min() == -FOREVER) != (range.max() == FOREVER) ->
           fact(
               (edge == Anchor.END ? "it ends on or " : "it starts on or ")

@@ -194,7 +194,7 @@ final class Steps {
           holding(spans, row.at(from).plus(offsets.min()), row.at(from).plus(offsets.max()))
               .findAny()
               .isPresent();
-      case Guard.Timed(Anchor edge, Range range, boolean relative) ->
+      case Guard.Timed(Anchor edge, Range range, boolean relative, int _) ->
           lies(row.at(edge), relative ? row.from() : Moment.utc(0), range, false);
       case Guard.Some(Guard.Count count, List<Guard> guards) ->
           count.admits(guards.stream().filter(each -> allows(each, row)).count());

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.halvern.model.query.Anchor;
-import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
@@ -55,8 +54,8 @@ public final class EveryEvent implements Guard.Parts {
           new Pattern.Alternatives(branches.stream().map(EveryEvent::whereBirthsMayYield).toList());
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
           new Pattern.Spanned(whereBirthsMayYield(inner), maxSeconds);
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
-          new Pattern.Periods(whereBirthsMayYield(entries), exits, gap, clip, dates);
+      case Pattern.Periods periods ->
+          periods.with(whereBirthsMayYield(periods.entries()), periods.exits());
       default -> new Pattern.Guarded(pattern, List.of(has(Births.VAGUE), has(Births.BEYOND_YEAR)));
     };
   }

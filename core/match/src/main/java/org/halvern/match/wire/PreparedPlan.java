@@ -88,7 +88,11 @@ public final class PreparedPlan {
   private static PreparedPlan of(Plan plan, UnaryOperator<CodeSet> sent) {
     ByteSink sets = new ByteSink();
     Slice records =
-        RecordCodec.encode(plan, new ByteSink(), set -> CodeSets.write(sent.apply(set), sets));
+        RecordCodec.encode(
+            plan,
+            RecordCodec.VERSION,
+            new ByteSink(),
+            set -> CodeSets.write(sent.apply(set), sets));
     boolean deflated = records.size() >= DEFLATE_FROM_BYTES;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Slice packed = sets.slice();

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Defaults;
 import com.google.common.primitives.Primitives;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -16,8 +18,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.CodeSet;
+import org.halvern.model.query.AddedIn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  * a record is written once, however often it is used.
  */
 public final class RecordCodec {
-  /** Raise it whenever a record that is sent changes. */
-  private static final int VERSION = 7;
+  /** Raise it whenever a record that is sent changes, and mark what is new with {@link AddedIn}. */
+  public static final int VERSION = 8;
+
+  /** Sites are upgraded first, and answer the gateways of the release before in their version. */
+  public static final int OLDEST_VERSION = 7;
 
   /** Deeper than the language allows a selector to be, and shallow enough for any stack. */
   private static final int MAX_DEPTH = 768;
@@ -38,7 +45,7 @@ public final class RecordCodec {
 
   private record Shape(List<Field> fields, Constructor<?> constructor) {}
 
-  private record Field(Kind type, boolean nullable, Method accessor) {}
+  private record Field(Kind type, boolean nullable, Method accessor, int addedIn) {}
 
   /** A declared type, looked into once. */
   private record Kind(Class<?> plain, @Nullable Kind item, List<?> constants) {
@@ -67,7 +74,8 @@ public final class RecordCodec {
                             new Field(
                                 Kind.of(c.getGenericType()),
                                 c.getAnnotatedType().isAnnotationPresent(Nullable.class),
-                                c.getAccessor()))
+                                c.getAccessor(),
+                                addedIn(c)))
                     .toList(),
                 type.getConstructor(
                     Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new)));
@@ -77,31 +85,66 @@ public final class RecordCodec {
         }
       };
 
-  private static final ClassValue<List<Class<?>>> CASES =
+  /** By version, from the oldest. */
+  private static final ClassValue<List<List<Class<?>>>> CASES =
       new ClassValue<>() {
         @Override
-        protected List<Class<?>> computeValue(Class<?> type) {
-          return type.isRecord()
-              ? List.of(type)
-              : Stream.of(type.getPermittedSubclasses())
-                  .flatMap(each -> get(each).stream())
-                  .distinct()
-                  .toList();
+        protected List<List<Class<?>>> computeValue(Class<?> type) {
+          return IntStream.rangeClosed(OLDEST_VERSION, VERSION)
+              .mapToObj(
+                  version ->
+                      recordsOf(type).distinct().filter(each -> addedIn(each) <= version).toList())
+              .toList();
         }
       };
 
   private RecordCodec() {}
 
+  private static Stream<Class<?>> recordsOf(Class<?> type) {
+    return type.isRecord()
+        ? Stream.of(type)
+        : Stream.of(type.getPermittedSubclasses()).flatMap(RecordCodec::recordsOf);
+  }
+
+  private static List<Class<?>> cases(Class<?> type, int version) {
+    return CASES.get(type).get(version - OLDEST_VERSION);
+  }
+
+  /** The first version that has a field or a case, of those that are still read. */
+  public static int addedIn(AnnotatedElement part) {
+    AddedIn added = part.getAnnotation(AddedIn.class);
+    return added == null ? OLDEST_VERSION : added.value();
+  }
+
+  public static int versionOf(Slice message) {
+    return readVersion(message.reader());
+  }
+
+  private static int readVersion(ByteSource in) {
+    long version = in.readUnsigned();
+    checkArgument(
+        version >= OLDEST_VERSION && version <= VERSION,
+        "a message is not of version %s to %s",
+        OLDEST_VERSION,
+        VERSION);
+    return (int) version;
+  }
+
   public static Slice encode(Record message) {
+    return encode(message, VERSION);
+  }
+
+  /** The message must need nothing that the version lacks. */
+  public static Slice encode(Record message, int version) {
     ByteSink out = new ByteSink();
-    return encode(message, out, set -> CodeSets.write(set, out));
+    return encode(message, version, out, set -> CodeSets.write(set, out));
   }
 
   /** The packed sets of codes go apart, since deflating them takes longer than sending them. */
-  static Slice encode(Record message, ByteSink out, Consumer<CodeSet> sets) {
-    out.writeUnsigned(VERSION);
+  static Slice encode(Record message, int version, ByteSink out, Consumer<CodeSet> sets) {
+    out.writeUnsigned(version);
     try {
-      new Writer(out, sets, new IdentityHashMap<>()).record(message, message.getClass());
+      new Writer(version, out, sets, new IdentityHashMap<>()).record(message, message.getClass());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(e);
     }
@@ -115,16 +158,16 @@ public final class RecordCodec {
   }
 
   static <T extends Record> T decode(ByteSource in, ByteSource sets, Class<T> type) {
-    checkArgument(in.readUnsigned() == VERSION, "a message is not of version %s", VERSION);
+    int version = readVersion(in);
     try {
-      return type.cast(new Reader(in, sets, new ArrayList<>()).record(type, 0));
+      return type.cast(new Reader(version, in, sets, new ArrayList<>()).record(type, 0));
     } catch (ReflectiveOperationException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("a damaged message", e);
     }
   }
 
   private record Writer(
-      ByteSink out, Consumer<CodeSet> sets, IdentityHashMap<Object, Integer> written) {
+      int version, ByteSink out, Consumer<CodeSet> sets, IdentityHashMap<Object, Integer> written) {
     @SuppressWarnings("EnumOrdinal") // VERSION covers the order of constants too.
     void write(Object value, Kind type) throws ReflectiveOperationException {
       switch (value) {
@@ -163,13 +206,16 @@ public final class RecordCodec {
         Integer earlier = written.get(value);
         out.writeUnsigned(
             earlier == null
-                ? CASES.get(type).indexOf(value.getClass())
-                : CASES.get(type).size() + earlier);
+                ? cases(type, version).indexOf(value.getClass())
+                : cases(type, version).size() + earlier);
         if (earlier != null) {
           return;
         }
       }
       for (Field field : SHAPES.get(value.getClass()).fields()) {
+        if (field.addedIn() > version) {
+          continue;
+        }
         Object part = field.accessor().invoke(value);
         if (field.nullable()) {
           out.writeUnsigned(part == null ? 0 : 1);
@@ -184,7 +230,7 @@ public final class RecordCodec {
     }
   }
 
-  private record Reader(ByteSource in, ByteSource sets, List<Object> read) {
+  private record Reader(int version, ByteSource in, ByteSource sets, List<Object> read) {
     Object read(Kind type, int depth) throws ReflectiveOperationException {
       checkArgument(depth <= MAX_DEPTH, "a message is nested too deeply");
       Class<?> plain = type.plain();
@@ -216,7 +262,7 @@ public final class RecordCodec {
       } else if (!plain.isInterface()) {
         return record(plain, depth);
       }
-      List<Class<?>> cases = CASES.get(plain);
+      List<Class<?>> cases = cases(plain, version);
       int which = in.readInt();
       if (which >= cases.size()) {
         return read.get(which - cases.size());
@@ -241,8 +287,11 @@ public final class RecordCodec {
       @Nullable Object[] parts = new Object[shape.fields().size()];
       for (int i = 0; i < parts.length; i++) {
         Field field = shape.fields().get(i);
-        parts[i] =
-            field.nullable() && in.readUnsigned() == 0 ? null : read(field.type(), depth + 1);
+        if (field.addedIn() > version) {
+          parts[i] = Defaults.defaultValue(field.accessor().getReturnType());
+        } else if (!field.nullable() || in.readUnsigned() != 0) {
+          parts[i] = read(field.type(), depth + 1);
+        }
       }
       return shape.constructor().newInstance(parts);
     }

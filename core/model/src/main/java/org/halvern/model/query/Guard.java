@@ -50,8 +50,16 @@ public sealed interface Guard {
    */
   record During(Pattern spans, Anchor from, Range offsets) implements Guard {}
 
-  /** An edge of the step itself lies in a range of times or, if relative, of offsets from t. */
-  record Timed(Anchor edge, Range range, boolean relative) implements Guard {}
+  /**
+   * An edge of the step itself lies in a range of times or, if relative, of offsets from t.
+   *
+   * @param ahead by how many seconds the clock in which the times were written is ahead of UTC
+   */
+  record Timed(Anchor edge, Range range, boolean relative, @AddedIn(8) int ahead) implements Guard {
+    public Timed(Anchor edge, Range range, boolean relative) {
+      this(edge, range, relative, 0);
+    }
+  }
 
   /**
    * Some event of the term, at the step's site and at these offsets, has a value from which the

@@ -62,15 +62,30 @@ public sealed interface Pattern {
    * none, and not at all if that is before the start. These are joined where the next starts at
    * most {@code gap} after the last ended, and then cut to the times in {@code clip} and to the
    * local dates in {@code clipDates}, which runs from a day's first second to a day's last.
+   *
+   * @param firstAhead by how many seconds the clock in which the first time of {@code clip} was
+   *     written is ahead of UTC
+   * @param lastAhead the same of its last time
    */
-  record Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range clipDates)
+  record Periods(
+      Pattern entries,
+      List<Exit> exits,
+      long gap,
+      Range clip,
+      Range clipDates,
+      @AddedIn(8) int firstAhead,
+      @AddedIn(8) int lastAhead)
       implements Pattern {
     public boolean isClipped() {
       return !clip.equals(Range.ALWAYS) || !clipDates.equals(Range.ALWAYS);
     }
 
     public Periods withClips(Range times, Range dates) {
-      return new Periods(entries, exits, gap, times, dates);
+      return new Periods(entries, exits, gap, times, dates, firstAhead, lastAhead);
+    }
+
+    public Periods with(Pattern otherEntries, List<Exit> otherExits) {
+      return new Periods(otherEntries, otherExits, gap, clip, clipDates, firstAhead, lastAhead);
     }
 
     /** Only a row as written can end before it starts. */

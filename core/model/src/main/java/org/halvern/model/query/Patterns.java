@@ -103,13 +103,10 @@ public final class Patterns {
         Pattern all = parts.term(of);
         yield new Pattern.Picked(first, all, kept.equals(of) ? all : parts.term(kept));
       }
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
-          new Pattern.Periods(
-              parts.term(entries),
-              exits.stream().map(exit -> map(exit, parts)).toList(),
-              gap,
-              clip,
-              dates);
+      case Pattern.Periods periods ->
+          periods.with(
+              parts.term(periods.entries()),
+              periods.exits().stream().map(exit -> map(exit, parts)).toList());
     };
   }
 

@@ -170,10 +170,11 @@ public final class SiteQueries implements AutoCloseable {
       working.add(call);
       long openingNanos = System.nanoTime() - opening;
       SummaryReply.Builder reply = SummaryReply.newBuilder();
+      int records = RecordCodec.versionOf(Codec.view(envelope.getRequest(), Slice::new));
       // Selectors are also resolved between the job's slices, on this thread.
       Cancellation.run(
           () -> working.isCancelled(call),
-          () -> reply.setReply(match(request, version, view, job)));
+          () -> reply.setReply(match(request, records, version, view, job)));
       return reply
           .setErasedPatients(views.erasedPatients())
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
@@ -203,12 +204,12 @@ public final class SiteQueries implements AutoCloseable {
   }
 
   private ByteString match(
-      Request request, SiteVersion version, StoreView view, Scheduler.Job job) {
+      Request request, int records, SiteVersion version, StoreView view, Scheduler.Job job) {
     SitePatients patients = ranks.asMap().computeIfAbsent(view.patients(), _ -> new SitePatients());
     patients.catchUp(version.patientCount(), view.patients()::utf8Of);
     Slice reply =
         RecordCodec.encode(
-            matcher.answer(request, version, view, patients, working.watching(job::run)));
+            matcher.answer(request, version, view, patients, working.watching(job::run)), records);
     return UnsafeByteOperations.unsafeWrap(reply.array(), reply.from(), reply.size());
   }
 }

@@ -89,6 +89,13 @@ public interface Replica extends AutoCloseable {
   Seating seating();
 
   /**
+   * Whether every node of the group runs this release, which then stays true. Until then, propose
+   * only commands that the last release applies alike. Replicas learn it at different times, so a
+   * state goes by the format in each command, and never by this.
+   */
+  boolean hasSwitched();
+
+  /**
    * Whether the group has no leader, and cannot go on without nodes that have left the
    * configuration. It asks the other replicas.
    */

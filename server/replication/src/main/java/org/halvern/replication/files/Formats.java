@@ -4,7 +4,11 @@ import org.halvern.model.UnknownFormatException;
 
 /** The version of everything that this module stores. */
 public final class Formats {
-  public static final int VERSION = 2;
+  /** It differs from the one before only in saying that the group has switched. */
+  public static final int VERSION = 3;
+
+  /** That of release 0.4.0. */
+  public static final int BEFORE_SWITCH = 2;
 
   private Formats() {}
 

@@ -16,7 +16,6 @@ import org.halvern.replication.ReplicatedState;
 import org.halvern.replication.files.CheckpointFolder;
 import org.halvern.replication.files.Checksums;
 import org.halvern.replication.files.Disk;
-import org.halvern.replication.files.Formats;
 import org.halvern.replication.ratis.MemberLog;
 import org.halvern.replication.ratis.RaftFolder;
 import org.halvern.replication.ratis.RatisMember;
@@ -238,7 +237,7 @@ final class Checkpointer {
       Applier.Progress at = frozen.progress();
       Manifest manifest =
           Manifest.newBuilder()
-              .setFormat(Formats.VERSION)
+              .setFormat(context.formatSwitch().format())
               .setTerm(at.last().term())
               .setIndex(at.last().index())
               .setPosition(at.history().position())

@@ -50,7 +50,7 @@ public final class GroupReplica implements Replica {
     this.supervisor =
         new GroupSupervisor(
             context, new MemberStarter(context, raftFolder, checkpointer), checkpointer);
-    this.thread = new SupervisorThread(supervisor, context.signals(), this::announceLeadership);
+    this.thread = new SupervisorThread(supervisor, context.signals(), this::afterEachStep);
     this.proposer = new Proposer(context, supervisor);
     this.service = new PeerService(context, supervisor, checkpointer, proposer);
     context.peers().serve(service);
@@ -155,6 +155,11 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public boolean hasSwitched() {
+    return context.formatSwitch().hasSwitched();
+  }
+
+  @Override
   public Seating seating() {
     return supervisor.seating();
   }
@@ -245,6 +250,17 @@ public final class GroupReplica implements Replica {
 
   private MarkHistory history() {
     return context.applier().progress().history();
+  }
+
+  private void afterEachStep() {
+    announceLeadership();
+    try {
+      if (!hasSwitched()) {
+        context.formatSwitch().checkPeriodically(seating().nodes());
+      }
+    } catch (RuntimeException e) {
+      LOG.error("could not ask which release the group runs", e);
+    }
   }
 
   private void announceLeadership() {

@@ -215,6 +215,7 @@ final class GroupSupervisor {
     } else if (!survey.unheard().isEmpty() && context.identity().mustHearAll()) {
       obstacle.setNoLeader(survey.whyNoLeader());
     } else if (survey.allowsFounding()) {
+      context.formatSwitch().learnFromFounders(survey);
       restart(starter::found);
     }
   }

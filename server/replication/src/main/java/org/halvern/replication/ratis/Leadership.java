@@ -22,7 +22,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
-import org.halvern.replication.files.Formats;
 import org.halvern.replication.peers.LeaderLatency;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
@@ -359,7 +358,12 @@ public final class Leadership {
 
   private Applied commit(Command command, Duration timeout) {
     long callId = CallId.getAndIncrement();
-    byte[] entry = command.toBuilder().setFormat(Formats.VERSION).setRun(run).build().toByteArray();
+    byte[] entry =
+        command.toBuilder()
+            .setFormat(context.formatSwitch().format())
+            .setRun(run)
+            .build()
+            .toByteArray();
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)

@@ -47,6 +47,7 @@ public final class Applier {
   private final Checkpoints checkpoints;
   private final Provenance provenance;
   private final Digests digests;
+  private final FormatSwitch formatSwitch;
   private final ReentrantLock stateLock = new ReentrantLock();
   private final ReentrantLock waitLock = new ReentrantLock();
   private final Condition advanced = waitLock.newCondition();
@@ -60,7 +61,9 @@ public final class Applier {
       Attachments attachments,
       Checkpoints checkpoints,
       Provenance provenance,
-      Digests digests) {
+      Digests digests,
+      FormatSwitch formatSwitch) {
+    this.formatSwitch = formatSwitch;
     this.digests = digests;
     this.provenance = provenance;
     this.state = state;
@@ -81,6 +84,7 @@ public final class Applier {
       Optional<CheckpointFolder> newest = checkpoints.newest();
       if (newest.isPresent()) {
         CheckpointFolder from = newest.get();
+        formatSwitch.learnFromHistory(from.manifest().getFormat());
         Path files = Files.createDirectories(CheckpointFolder.stateFolder(from.folder()));
         state.restore(files, from.history().mark());
         ByteString configuration = from.manifest().getRaftConfiguration();
@@ -99,6 +103,7 @@ public final class Applier {
   public Applied apply(EntryId at, Command command) throws IOException {
     stateLock.lock();
     try {
+      formatSwitch.learnFromHistory(command.getFormat());
       Progress before = progress;
       MarkHistory history = before.history();
       byte[] result = {};

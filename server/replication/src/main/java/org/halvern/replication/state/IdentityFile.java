@@ -53,7 +53,7 @@ public final class IdentityFile {
     Disk.writeSealed(
         identity,
         Identity.newBuilder()
-            .setFormat(Formats.VERSION)
+            .setFormat(Formats.BEFORE_SWITCH)
             .setMemberId(memberId)
             .setAnchorStamp(anchorStamp())
             .build());

@@ -26,6 +26,7 @@ public record ReplicaContext(
     CatchUp catchUp,
     Applier applier,
     Digests digests,
+    FormatSwitch formatSwitch,
     SupervisorSignals signals) {
 
   public static Path folderIn(Path dataDir) {
@@ -56,6 +57,7 @@ public record ReplicaContext(
     FileCopier copier = new FileCopier(peers, space);
     Checkpoints checkpoints = checkpointsIn(folder);
     Attachments attachments = new Attachments(attachmentsIn(folder), peers, copier);
+    FormatSwitch formatSwitch = new FormatSwitch(peers);
     return new ReplicaContext(
         folder,
         peers,
@@ -67,8 +69,9 @@ public record ReplicaContext(
         checkpoints,
         attachments,
         new CatchUp(folder.resolve("incoming"), peers, copier, checkpoints),
-        new Applier(state, attachments, checkpoints, provenance, digests),
+        new Applier(state, attachments, checkpoints, provenance, digests, formatSwitch),
         digests,
+        formatSwitch,
         signals);
   }
 }

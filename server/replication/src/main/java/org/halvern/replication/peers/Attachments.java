@@ -1,5 +1,6 @@
 package org.halvern.replication.peers;
 
+import java.util.function.LongSupplier;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * and keeps it until a checkpoint covers every entry that could name it.
  */
 public final class Attachments implements AutoCloseable {
+  /** The last index of a log that has been closed, and so cannot say. */
+  public static final long UNKNOWN_INDEX = Long.MAX_VALUE;
+
   private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
 
   private static final int PARALLEL_COPIES = 2;
@@ -173,19 +177,24 @@ public final class Attachments implements AutoCloseable {
   /**
    * Deletes the files that no entry after the checkpoint can name, and that nobody waits for.
    *
-   * @param erases whether slower peers must copy the checkpoint instead
+   * @param erases whether slower peers must copy the checkpoint instead, and an entry that is yet to come its files again
    * @return whether it has left none that the checkpoint covers
    */
-  public synchronized boolean prune(long checkpointIndex, boolean erases) throws IOException {
+  public synchronized boolean prune(long checkpointIndex, LongSupplier endOfLog, boolean erases) throws IOException {
     boolean areAllGone = true;
     for (Held file : List.copyOf(held.values())) {
-      boolean isCovered = file.lastIndex != EntryId.NO_INDEX && file.lastIndex <= checkpointIndex;
+      boolean wasUnknown = file.lastIndex == UNKNOWN_INDEX;
+      if (wasUnknown) {
+        file.lastIndex = endOfLog.getAsLong();
+      }
       if (file.pins <= 0
           && file.lastIndex <= checkpointIndex
-          && (file.keepUntil.passed() || (erases && isCovered))) {
-        held.remove(file.info.getName());
+          && (erases || file.keepUntil.passed())) {
+        // In this order, a failed deletion is tried again.
         Files.deleteIfExists(path(file.info.getName()));
-      } else if (isCovered) {
+        held.remove(file.info.getName());
+      } else if (wasUnknown
+          || (file.lastIndex != EntryId.NO_INDEX && file.lastIndex <= checkpointIndex)) {
         areAllGone = false;
       }
     }

@@ -1,5 +1,6 @@
 package org.halvern.replication.ratis;
 
+import org.halvern.replication.peers.Attachments;
 import com.google.common.collect.Maps;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -279,12 +280,12 @@ public final class Leadership {
     }
   }
 
-  /** A restart can close the log under a proposal. Its files then stay until the process ends. */
+  /** A restart can close the log under a proposal. */
   private long lastAppendedIndex() {
     try {
-      return member.log().getNextIndex() - 1;
+      return member.entries().lastIndex();
     } catch (IllegalStateException closed) {
-      return Long.MAX_VALUE;
+      return Attachments.UNKNOWN_INDEX;
     }
   }
 

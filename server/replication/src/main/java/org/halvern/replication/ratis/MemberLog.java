@@ -124,4 +124,9 @@ public final class MemberLog {
       }
     }
   }
+
+  /** Throws {@link IllegalStateException} once the log is closed. */
+  public long lastIndex() {
+    return member.log().getNextIndex() - 1;
+  }
 }

@@ -91,6 +91,21 @@ class AttachmentsRaceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Attachments.UNKNOWN_INDEX, -1})
+  @SuppressWarnings("NullAway") // Nothing here is copied from a peer.
+  void anErasureTakesTheFileOfAProposalThatFailed(long index, @TempDir Path root) throws Exception {
+    try (var attachments = new Attachments(root, null, null)) {
+      FileInfo file = attachments.add(name -> Files.writeString(name, "events"));
+      attachments.unpin(List.of(file), index);
+
+      assertThat(attachments.prune(4, () -> 5, true)).isEqualTo(index < 0);
+      assertThat(Files.exists(attachments.path(file.getName()))).isEqualTo(index >= 0);
+      assertThat(attachments.prune(5, () -> 9, true)).isTrue();
+      assertThat(root).isEmptyDirectory();
+    }
+  }
+
   /** What node "b" sees of a peer "a" that has one file. */
   private record Source(Path file) implements Peers {
     @Override

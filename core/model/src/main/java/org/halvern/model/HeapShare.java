@@ -38,6 +38,9 @@ public enum HeapShare {
   REPLICA_QUERIES(1, 4),
   LIVE_WRITES(1, 4),
   FULL_TAILS(1, 8),
+
+  /** Full tails, while the disk takes none. */
+  UNWRITABLE_TAILS(1, 3),
   /** A merge always gets enough to make segments of a fair size. */
   LEAST_FOR_A_MERGE(1, 32),
   KILLS(1, 12),

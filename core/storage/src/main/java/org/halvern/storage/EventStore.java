@@ -1,5 +1,7 @@
 package org.halvern.storage;
 
+import org.halvern.storage.segment.SegmentFile;
+import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -57,6 +59,8 @@ public final class EventStore implements AutoCloseable {
   private final Maintenance maintenance;
 
   private final PatientFiles patientFiles;
+  private List<SegmentFile> filesOfErasedRows = List.of();
+  private long rewrittenForRemoval = -1;
   private long lastFullTailNanos = System.nanoTime();
 
   /** A purge replaces it, since it changes what old versions hold. */
@@ -123,9 +127,13 @@ public final class EventStore implements AutoCloseable {
     return new EventBatch();
   }
 
+  /** A replica on a full disk must still replay its log, so the tails wait while the heap allows. */
   private void flushIfBehind() {
-    if (head.state().fullTails().size() > MAX_FULL_TAILS || fullTailBytes() > MAX_FULL_TAIL_BYTES) {
+    long bytes = fullTailBytes();
+    if (bytes > HeapShare.UNWRITABLE_TAILS.bytes()) {
       maintenance.flush();
+    } else if (head.state().fullTails().size() > MAX_FULL_TAILS || bytes > MAX_FULL_TAIL_BYTES) {
+      maintenance.flushIfDiskAllows();
     }
   }
 
@@ -271,6 +279,7 @@ public final class EventStore implements AutoCloseable {
    * few they are. Returns whether none is left; if some are, call it again.
    */
   public boolean erase(String source, long deadBy) {
+    rewrittenForRemoval = -1;
     return maintenance.erase(layer -> Leftovers.holdsDead(layer, head.retention(), source, deadBy));
   }
 
@@ -278,7 +287,7 @@ public final class EventStore implements AutoCloseable {
   public long purge(long stamp, RoaringBitmap patients) {
     synchronized (head) {
       var purge = new Purge(head.state().at(stamp), patients);
-      head.publish(purge.apply());
+      head.publish(purge.apply(folder, options));
       head.lastRemoval = stamp;
       cache = new ReadCache(options.cacheBytes());
       return purge.removed();
@@ -286,10 +295,20 @@ public final class EventStore implements AutoCloseable {
   }
 
   /**
-   * Rewrites the files that hold purged rows. Returns whether none is left; if not, call it again.
+   * Rewrites the files that hold purged rows. Returns whether none is left on disk, and neither is
+   * one that {@link #erase} has replaced; if not, call it again. One thread at a time may erase.
    */
   public boolean erasePurged() {
-    return maintenance.erase(Purge::hasLeftRowsIn);
+    long removal = head.lastRemoval;
+    if (!maintenance.erase(Purge::hasLeftRowsIn)) {
+      return false;
+    }
+    if (removal != rewrittenForRemoval) {
+      // What is replaced later has no such rows, so its readers hold nothing up.
+      filesOfErasedRows = head.replacedFilesInUse();
+      rewrittenForRemoval = removal;
+    }
+    return filesOfErasedRows.stream().allMatch(SegmentFile::isClosed) && Deletions.finishIn(folder);
   }
 
   /** All that was applied so far, for a checkpoint. This touches no disk. The caller closes it. */

@@ -1,5 +1,8 @@
 package org.halvern.storage;
 
+import java.util.function.ObjIntConsumer;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -150,8 +153,20 @@ public final class PatientTable {
     return entry == NameTable.ABSENT ? ABSENT : numberOfEntry.get(entry);
   }
 
+  /**
+   * Refuses an erased name. Names lie outside versions, so a reader that began before an erasure
+   * still has the patient's rows, and would give them to whoever is called like the blank.
+   */
   public String nameOf(int number) {
-    return new String(utf8Of(number), UTF_8);
+    byte[] name = utf8Of(number);
+    if (Ranges.isErased(name)) {
+      throw new Refusal(ErrorCode.ERASED_MEANWHILE, "a patient was erased meanwhile; try again");
+    }
+    return new String(name, UTF_8);
+  }
+
+  public synchronized boolean isErased(int number) {
+    return entryOf(number) < 0;
   }
 
   /** {@link Ranges#erased} if it was erased, and empty if the last release passed it over. */
@@ -213,6 +228,17 @@ public final class PatientTable {
 
   /** Verifies a file and registers every pair in it. */
   public void load(Path folder, FileRef ref) {
+    forEachPair(folder, ref, this::register);
+  }
+
+  /** Whether it {@link #admits} every pair of a file. */
+  boolean admitsAll(Path folder, FileRef ref) {
+    boolean[] all = {true};
+    forEachPair(folder, ref, (name, number) -> all[0] &= admits(name, number));
+    return all[0];
+  }
+
+  private static void forEachPair(Path folder, FileRef ref, ObjIntConsumer<String> action) {
     Path file = folder.resolve(ref.name());
 
     StoreFiles.on(
@@ -223,7 +249,7 @@ public final class PatientTable {
           try (DataInputStream in = contents.body()) {
             for (int left = in.readInt(); left > 0; left--) {
               int number = in.readInt();
-              register(new String(in.readNBytes(in.readInt()), UTF_8), number);
+              action.accept(new String(in.readNBytes(in.readInt()), UTF_8), number);
             }
             return file;
           }

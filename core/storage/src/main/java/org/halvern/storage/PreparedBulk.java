@@ -101,6 +101,11 @@ public final class PreparedBulk implements AutoCloseable {
     return removal.lists(id);
   }
 
+  /** Whether its patients still have the numbers that it gives them. If not, it cannot count. */
+  public synchronized boolean fits(PatientTable patients) {
+    return chunks.stream().allMatch(chunk -> patients.admitsAll(folder, chunk.files.patients()));
+  }
+
   /** Registers its patients, so that {@link #liveEvent} can name them. */
   public synchronized void registerPatients(PatientTable patients) {
     chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));

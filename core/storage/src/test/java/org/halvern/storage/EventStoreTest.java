@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import org.halvern.model.HeapShare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.storage.Fixtures.apply;
@@ -303,7 +304,7 @@ final class EventStoreTest {
   }
 
   @Test
-  void aFailedFlushRefusesTheWriteAndLosesNothing() throws IOException {
+  void aFailedFlushOfAFullHeapRefusesTheWriteAndLosesNothing() throws IOException {
     int stamp = 0;
     while (store.head().state().fullTails().size() < 5) {
       String prefix = ++stamp + "-";
@@ -313,11 +314,17 @@ final class EventStoreTest {
           IntStream.range(0, 50).mapToObj(i -> event(prefix + i, 1, 0, "X", i)).toList());
     }
     Files.delete(folder.resolve("work"));
+    // These share their details, so they count for far more heap than they take.
+    Details wide = Details.NONE.withRowCodes(Collections.nCopies(4096, "X".repeat(256)));
+    int heavy = 0;
+    while (store.fullTailBytes() <= HeapShare.UNWRITABLE_TAILS.bytes()) {
+      apply(store, 6, List.of(event("heavy" + heavy++, 1, 0, "X".repeat(256), 0).with(wide)));
+    }
     assertThatThrownBy(() -> store.apply(6, List.of(ORIGINAL)))
         .isInstanceOf(UncheckedIOException.class);
     Files.createDirectory(folder.resolve("work"));
     assertThat(store.apply(6, List.of(ORIGINAL))).isEqualTo(new BatchOutcome.Applied(1));
-    assertThat(live(store, 6)).hasSize(251);
+    assertThat(live(store, 6)).hasSize(251 + heavy);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.halvern.storage;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
@@ -134,5 +136,17 @@ final class HeavyBatchTest {
             .withVisit("v" + number % 9)
             .withSource("file");
     return new Event("e" + number, 1, false, "p", "X", number, number, "mg", details);
+  }
+
+  @Test
+  void aLogIsReplayedOnADiskThatTakesNoSegment(@TempDir Path root) throws IOException {
+    Path work = root.resolve("work");
+    try (var store = EventStore.create(work, new StoreOptions(1, 256, 1 << 20, false))) {
+      Files.delete(work);
+      for (int stamp = 1; stamp <= 20; stamp++) {
+        Fixtures.apply(store, stamp, List.of(Fixtures.event("e" + stamp, 1, 1, "A", stamp)));
+      }
+      assertThat(Fixtures.live(store, 20)).hasSize(20);
+    }
   }
 }

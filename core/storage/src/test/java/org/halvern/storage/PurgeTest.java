@@ -1,5 +1,10 @@
 package org.halvern.storage;
 
+import org.halvern.model.Refusal;
+import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.storage.Fixtures.apply;
 import static org.halvern.storage.Fixtures.event;
@@ -60,6 +65,74 @@ final class PurgeTest {
       }
       assertThat(live(store, 1)).isEmpty();
       assertThat(live(store, 3)).containsExactly(movedBack);
+    }
+  }
+
+  @Test
+  void manyCorrectionsLeaveTheirRetractionsOutsideTheHeap() {
+    var small = new StoreOptions(16, 256, 1 << 20, false);
+    try (var store = EventStore.create(folder.resolve("work"), small)) {
+      apply(store, 1, revisions(2, GOES));
+      store.applyPart(2, List.of(Event.retraction("e0", 3)));
+      store.compact();
+
+      assertThat(store.purge(3, GOING)).isEqualTo(1000);
+
+      assertThat(store.head().state().tails()).allMatch(tail -> tail.rows() <= small.tailRows());
+      store.settle(4, 2, true);
+      assertThat(apply(store, 5, revisions(1, STAYS))).isEqualTo(new BatchOutcome.Applied(0));
+      try (NewestRows rows = store.newestRows();
+          NewestRows.Finder finder = rows.new Finder()) {
+        assertThat(finder.findWithWaiting("e0")).containsExactly(Event.retraction("e0", 3));
+      }
+      assertThat(live(store, 5)).isEmpty();
+    }
+  }
+
+  private static List<Event> revisions(int revision, int patient) {
+    return IntStream.range(0, 1000).mapToObj(i -> event("e" + i, revision, patient, "A", 0)).toList();
+  }
+
+  @Test
+  void aReaderFromBeforeAnErasureGivesNoEventUnderTheBlankedName() {
+    try (var store = EventStore.create(folder.resolve("work"), OPTIONS)) {
+      apply(store, 1, List.of(event("own", 1, GOES, "A", 0)));
+      try (StoreView view = store.view(1, List.of());
+          NewestRows rows = store.newestRows();
+          NewestRows.Finder finder = rows.new Finder()) {
+        store.purge(2, GOING);
+        store.patients().erase(GOING.toArray());
+
+        assertThatThrownBy(() -> view.export(_ -> {})).isInstanceOf(Refusal.class);
+        assertThatThrownBy(view::digest).isInstanceOf(Refusal.class);
+        assertThatThrownBy(() -> finder.find("own")).isInstanceOf(Refusal.class);
+        assertThat(finder.findFirstRevision("own")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void anErasureIsNotDoneWhileAReaderOrAFailedDeletionKeepsAFile() throws IOException {
+    try (var store = EventStore.create(folder.resolve("work"), OPTIONS)) {
+      apply(store, 1, List.of(FIRST, event("own", 1, GOES, "A", 0)));
+      store.compact();
+      Path file = store.head().state().segmentFiles().getFirst().file.path;
+      try (StoreView _ = store.view(1, List.of())) {
+        store.purge(2, GOING);
+        assertThat(store.erasePurged()).isFalse();
+        // Nobody can delete a folder that has something in it.
+        Files.delete(file);
+        Files.createDirectories(file.resolve("obstacle"));
+      }
+      assertThat(store.erasePurged()).isFalse();
+
+      Files.delete(file.resolve("obstacle"));
+      try (StoreView _ = store.view(2, List.of())) {
+        apply(store, 3, List.of(event("later", 1, STAYS, "A", 0)));
+        store.compact();
+        assertThat(store.erasePurged()).as("beside a later reader").isTrue();
+      }
+      assertThat(file).doesNotExist();
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.halvern.storage.checkpoint;
 
+import org.halvern.storage.files.Deletions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ public final class PatientFiles {
       List<Stretch> absorbed = List.copyOf(stretches.subList(kept, stretches.size()));
       stretches.removeAll(absorbed);
       stretches.add(added);
-      absorbed.forEach(stretch -> StoreFiles.delete(folder.resolve(stretch.file.name())));
+      absorbed.forEach(stretch -> Deletions.ofFile(folder.resolve(stretch.file.name())));
     }
     erasedCount = frozen.erasedCount();
     List<FileRef> files = stretches.stream().map(Stretch::file).toList();

@@ -1,5 +1,6 @@
 package org.halvern.storage.compaction;
 
+import java.io.UncheckedIOException;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Files;
@@ -56,6 +57,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   private volatile boolean closing;
   private volatile long lastBulkNanos = System.nanoTime();
   private long lastSweepNanos = System.nanoTime();
+  private long lastFailedFlushNanos = System.nanoTime() - TICK.toNanos();
   private long sweptHorizon;
 
   public Maintenance(StoreHead head, Path folder, StoreOptions options, IdGroups idGroups) {
@@ -137,6 +139,18 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
           flushes.addAndGet(tails.size());
         }
       }
+    }
+  }
+
+  /** Likewise, unless the disk fails or has just done so. For the thread that writes. */
+  public void flushIfDiskAllows() {
+    try {
+      if (since(lastFailedFlushNanos).compareTo(TICK) >= 0) {
+        flush();
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("recent writes stay on the heap, since {} takes none: {}", folder, e.toString());
+      lastFailedFlushNanos = System.nanoTime();
     }
   }
 

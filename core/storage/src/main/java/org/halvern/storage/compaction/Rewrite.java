@@ -240,6 +240,7 @@ public final class Rewrite implements AutoCloseable {
         return List.of();
       }
       replaced = state.segments().stream().filter(swap::replaces).toList();
+      head.noteReplaced(replaced);
       head.publish(swapped.get());
       outputs.clear();
     }

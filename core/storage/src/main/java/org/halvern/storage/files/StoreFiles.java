@@ -91,7 +91,4 @@ public final class StoreFiles {
     }
   }
 
-  public static void delete(Path file) {
-    on(file, () -> Files.deleteIfExists(file));
-  }
 }

@@ -1,5 +1,6 @@
 package org.halvern.storage.segment;
 
+import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -33,6 +34,8 @@ public final class SegmentFile implements AutoCloseable {
 
   /** From just before the file was last verified. */
   private volatile Metadata verifiedAs;
+
+  private volatile boolean closed;
 
   /** Verifies the file. If it is owned, closing deletes it, and so does a failure here. */
   SegmentFile(FileRef ref, Path path, boolean owned) {
@@ -89,14 +92,23 @@ public final class SegmentFile implements AutoCloseable {
 
   @Override
   public void close() {
-    checked.close();
-    discard();
+    try {
+      checked.close();
+    } finally {
+      discard();
+      closed = true;
+    }
+  }
+
+  /** If so, an owned file is gone, or is known to {@link Deletions}. */
+  public boolean isClosed() {
+    return closed;
   }
 
   private void discard() {
     arena.close();
     if (owned) {
-      StoreFiles.delete(path);
+      Deletions.ofFile(path);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.halvern.storage.state;
 
+import org.halvern.storage.segment.SegmentFile;
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ public final class StoreHead {
   public record Release(long part, long settledAt) {}
 
   private final Deque<Release> releases;
+  private final List<SegmentFile> replacedFiles = new ArrayList<>();
   private volatile StoreState state;
   private volatile boolean closed;
 
@@ -72,6 +75,17 @@ public final class StoreHead {
     while (!releases.isEmpty() && releases.getFirst().settledAt <= next.horizon()) {
       releases.removeFirst();
     }
+  }
+
+  public synchronized void noteReplaced(List<Layer> segments) {
+    replacedFiles.removeIf(SegmentFile::isClosed);
+    segments.forEach(layer -> replacedFiles.add(layer.segment().file));
+  }
+
+  /** The files that have left the state, and that readers still keep. */
+  public synchronized List<SegmentFile> replacedFilesInUse() {
+    replacedFiles.removeIf(SegmentFile::isClosed);
+    return List.copyOf(replacedFiles);
   }
 
   public synchronized void noteRelease(long part, long settledAt) {

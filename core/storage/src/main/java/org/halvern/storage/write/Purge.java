@@ -1,5 +1,10 @@
 package org.halvern.storage.write;
 
+import com.carrotsearch.hppc.LongArrayList;
+import org.halvern.storage.segment.RowReader;
+import java.util.function.IntFunction;
+import org.halvern.storage.StoreOptions;
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,13 +29,10 @@ public final class Purge {
   /** Every version sees a kill with this stamp, and every rewrite drops its row. */
   private static final long FROM_THE_START = 0;
 
-  private static final int HEAP_BYTES_PER_RETRACTION = 200;
 
   private final StoreState state;
   private final StandingRows standing;
   private final Map<RowSource, RoaringBitmap> rows = new ConcurrentHashMap<>();
-  private final Kills.Batch waitingKills = new Kills.Batch();
-  private int retractions;
   private long removed;
 
   public Purge(StoreState state, RoaringBitmap patients) {
@@ -67,24 +69,27 @@ public final class Purge {
     return found;
   }
 
-  /** Appends to the open tail, and returns the state without the rows. Once only. */
-  public StoreState apply() {
-    for (Layer layer : state.layers()) {
-      for (int row : rowsIn(layer)) {
-        if (standing.stands(layer.source(), row)) {
-          removed++;
-          if (layer.source().revision(row) > 1) {
-            retract(layer.source(), row);
+  /** Stores the retractions, and returns the state without the rows. Once only. */
+  public StoreState apply(Path folder, StoreOptions options) {
+    try (var retractions = new Retractions(state, folder, options)) {
+      for (Layer layer : state.layers()) {
+        RowSource source = layer.source();
+        IntFunction<Content> contents =
+            source instanceof Segment segment
+                ? RowReader.withoutVisits(segment)::content
+                : source::content;
+        for (int row : rowsIn(layer)) {
+          if (standing.stands(source, row)) {
+            removed++;
+            if (source.revision(row) > 1) {
+              retract(source, row, contents.apply(row), retractions);
+            }
           }
         }
       }
+      return retractions.addedTo(
+          state.mapLayers(layer -> layer.with(layer.kills().with(FROM_THE_START, rowsIn(layer)))));
     }
-    Layer open = state.tails().getLast();
-    var grown =
-        new Layer(open.source(), open.rows() + retractions, open.kills().with(waitingKills));
-    return state
-        .mapLayers(layer -> layer.equals(open) ? grown : layer)
-        .mapLayers(layer -> layer.with(layer.kills().with(FROM_THE_START, rowsIn(layer))));
   }
 
   /** The rows that still stood, on which all replicas agree. */
@@ -97,31 +102,25 @@ public final class Purge {
   }
 
   /** The retraction shares the fate of any waiting part that made the row, or would replace it. */
-  private void retract(RowSource source, int row) {
-    long born = source.born(row);
-    String id = source.id(row);
-    int number =
-        state
-            .tails()
-            .getLast()
-            .tail()
-            .append(
-                id,
-                source.revision(row),
-                state.waiting().contains(born) ? born : state.stamp(),
-                Content.retraction(Details.ERASED.withSource(source.variant(row).source())),
-                null,
-                HEAP_BYTES_PER_RETRACTION + id.length());
-    retractions++;
+  private void retract(RowSource source, int row, Content erased, Retractions retractions) {
+    var waitingKills = new LongArrayList(0);
     var _ =
         standing.hasKill(
             source,
             row,
             kill -> {
               if (state.waiting().contains(kill)) {
-                waitingKills.add(number, kill);
+                waitingKills.add(kill);
               }
               return false;
             });
+    long born = source.born(row);
+    retractions.add(
+        source.id(row),
+        source.revision(row),
+        state.waiting().contains(born) ? born : state.stamp(),
+        waitingKills,
+        erased.patient(),
+        Content.retraction(Details.ERASED.withSource(erased.details().source())));
   }
 }

@@ -1,5 +1,6 @@
 package org.halvern.site.state;
 
+import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -12,8 +13,6 @@ import org.slf4j.LoggerFactory;
 
 /** Scratch folders, all of which a restart deletes. */
 public final class Folders {
-  private static final Logger LOG = LoggerFactory.getLogger(Folders.class);
-
   private Folders() {}
 
   public static List<Path> list(Path folder) throws IOException {
@@ -22,17 +21,8 @@ public final class Folders {
     }
   }
 
-  /** A failure only wastes space until the next start, so it is logged and not thrown. */
+  /** A failure is not thrown, but tried again, and an erasure waits for that. */
   public static void discard(Path path) {
-    try {
-      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-        list(path).forEach(Folders::discard);
-      }
-      Files.deleteIfExists(path);
-    } catch (NoSuchFileException _) {
-      // A closed store deletes its own files as its last readers leave.
-    } catch (IOException e) {
-      LOG.warn("Could not delete {}: {}", path, e.toString());
-    }
+    Deletions.ofFolder(path);
   }
 }

@@ -1,5 +1,6 @@
 package org.halvern.site.state;
 
+import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,11 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
     return Math.max(
         erasedBeforeRestore,
         current == null ? 0 : current.withdrawals().progress().getErasedAtPurge());
+  }
+
+  /** Tries again to delete the scratch files that would not go, and says whether all have. */
+  public boolean finishDeletions() {
+    return Deletions.finishIn(scratch);
   }
 
   @Override

@@ -111,6 +111,7 @@ public final class Eraser {
     // Read first, so that the files are rewritten for every purge before it.
     long erasedAt = Math.max(sources.erasedAt(), contents.withdrawals().progress().getScrubbedAt());
     if (contents.store().erasePurged()
+        && state.finishDeletions()
         && erasedAt > historyForgottenAt
         && rowsErasedThrough >= sources.emptiedThrough()) {
       log.replica().forgetHistory(erasedAt);

@@ -189,6 +189,11 @@ public final class EventFields {
     return checkBesidesSharedTexts(event);
   }
 
+  /** Returns what a checked event has been made into, if that is as sound. */
+  public static Event checkIfChanged(Event checked, Event made) {
+    return made.equals(checked) ? made : check(made);
+  }
+
   /** For a reader that has checked the patient, the code, the unit and the variant already. */
   static Event checkBesidesSharedTexts(Event event) {
     checkRequired(Field.ID, event.id());

@@ -38,12 +38,11 @@ public final class NormalText {
 
   /** A name that would then mean nobody, or be too long, stays. */
   public static String ofPatient(String name) {
-    String whole = EventFields.normal(name);
-    int start = Texts.startOfLocalId(whole);
-    String id = EventFields.normal(whole.substring(start));
-    return CellText.meansNothing(id) || start + id.length() > EventFields.MAX_TEXT_CHARS
+    String normal = Texts.normalName(name);
+    return CellText.meansNothing(normal.substring(Texts.startOfLocalId(normal)))
+            || normal.length() > EventFields.MAX_TEXT_CHARS
         ? name
-        : whole.substring(0, start) + id;
+        : normal;
   }
 
   private static boolean isNormal(Event event) {
@@ -65,25 +64,23 @@ public final class NormalText {
     var tags = new TreeMap<String, String>();
     details
         .tags()
-        .forEach(
-            (key, value) ->
-                DetailTexts.putTag(tags, EventFields.normal(key), EventFields.normal(value)));
+        .forEach((key, value) -> DetailTexts.putTag(tags, Texts.normal(key), Texts.normal(value)));
     return EventFields.check(
         new Event(
             event.id(),
             event.revision(),
             false,
             event.patient(),
-            EventFields.normal(event.code()),
+            Texts.normal(event.code()),
             event.time(),
             event.value(),
-            EventFields.normal(event.unit()),
+            Texts.normal(event.unit()),
             details
                 .withTags(ImmutableSortedMap.copyOfSorted(tags))
-                .withVisit(EventFields.normal(details.visit()))
+                .withVisit(Texts.normal(details.visit()))
                 .withRowCodes(
                     details.rowCodes().stream()
-                        .map(EventFields::normal)
+                        .map(Texts::normal)
                         .filter(code -> !code.isEmpty())
                         .toList())));
   }

@@ -16,6 +16,13 @@ public final class Texts {
   public static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\0\u200B\uFEFF"));
 
+  /**
+   * What no stored text begins or ends with. It has all that any reader trims or refuses, so no
+   * trimming can uncover more.
+   */
+  private static final CharMatcher EDGE =
+      PADDING.or(CharMatcher.forPredicate(Character::isWhitespace));
+
   /** Begins a pseudonym that only one site knows, and is followed by that site and a colon. */
   public static final String LOCAL_PREFIX = "local:";
 
@@ -29,19 +36,23 @@ public final class Texts {
             && composed(text).equals(text));
   }
 
-  /** Likewise for a pseudonym, in which a site's own id has edges of its own. */
-  public static boolean isNormalName(String name) {
-    return isNormal(name) && isNormal(name.substring(startOfLocalId(name)));
+  /** The stored spelling of a text. */
+  public static String normal(String text) {
+    return isNormal(text) ? text : composed(EDGE.trimFrom(text));
   }
 
-  /** The stored spelling of a pseudonym. */
+  /** Whether a pseudonym is in its stored spelling. */
+  public static boolean isNormalName(String name) {
+    return normalName(name).equals(name);
+  }
+
+  /** The stored spelling of a pseudonym, in which a site's own id may have padding of its own. */
   public static String normalName(String name) {
-    if (isNormalName(name)) {
-      return name;
-    }
-    String whole = composed(PADDING.trimFrom(name));
+    String whole = normal(name);
     int start = startOfLocalId(whole);
-    return whole.substring(0, start) + composed(PADDING.trimFrom(whole.substring(start)));
+    return start > 0 && start < whole.length() && isPadding(whole.charAt(start))
+        ? whole.substring(0, start) + composed(PADDING.trimLeadingFrom(whole.substring(start)))
+        : whole;
   }
 
   /** 0 for a pseudonym of the network. */
@@ -50,7 +61,7 @@ public final class Texts {
   }
 
   private static boolean isPadding(char c) {
-    return (c <= ' ' || c > '~') && PADDING.matches(c);
+    return (c <= ' ' || c > '~') && EDGE.matches(c);
   }
 
   /** The one spelling in which text is stored: NFC. */

@@ -1,7 +1,5 @@
 package org.halvern.storage;
 
-import org.halvern.storage.segment.SegmentFile;
-import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -21,9 +19,11 @@ import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.compaction.CompactionPolicy;
 import org.halvern.storage.compaction.Leftovers;
 import org.halvern.storage.compaction.Maintenance;
+import org.halvern.storage.files.Deletions;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.read.ReadCache;
+import org.halvern.storage.segment.SegmentFile;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Stamps;
 import org.halvern.storage.state.StoreHead;
@@ -127,7 +127,9 @@ public final class EventStore implements AutoCloseable {
     return new EventBatch();
   }
 
-  /** A replica on a full disk must still replay its log, so the tails wait while the heap allows. */
+  /**
+   * A replica on a full disk must still replay its log, so the tails wait while the heap allows.
+   */
   private void flushIfBehind() {
     long bytes = fullTailBytes();
     if (bytes > HeapShare.UNWRITABLE_TAILS.bytes()) {

@@ -264,7 +264,10 @@ public final class NewestRows implements AutoCloseable {
      * at its own pace, so another replica may lack it.
      */
     public Optional<Event> findFirstRevision(String id) {
-      return findAll(id, (source, row) -> source.revision(row) == 1 && !patients.isErased(source.patient(row))).stream()
+      return findAll(
+              id,
+              (source, row) -> source.revision(row) == 1 && !patients.isErased(source.patient(row)))
+          .stream()
           .filter(event -> !event.deleted())
           .findAny();
     }

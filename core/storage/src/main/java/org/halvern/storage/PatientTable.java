@@ -1,8 +1,5 @@
 package org.halvern.storage;
 
-import java.util.function.ObjIntConsumer;
-import org.halvern.model.ErrorCode;
-import org.halvern.model.Refusal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -12,9 +9,12 @@ import java.io.DataInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
 import org.halvern.model.Ranges;
+import org.halvern.model.Refusal;
 import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;

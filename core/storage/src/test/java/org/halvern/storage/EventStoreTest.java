@@ -1,6 +1,5 @@
 package org.halvern.storage;
 
-import org.halvern.model.HeapShare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.storage.Fixtures.apply;
@@ -22,6 +21,7 @@ import org.halvern.model.Cancellation;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Comparison;

@@ -47,7 +47,10 @@ class PatientTableTest {
       var restored = new PatientTable();
       var itsFiles = new PatientFiles(restored, Files.createDirectory(root.resolve("s" + round)));
       itsFiles.restore(checkpoint, saved);
-      assertThat(IntStream.range(0, restored.size()).mapToObj(number -> new String(restored.utf8Of(number), UTF_8))).isEqualTo(then);
+      assertThat(
+              IntStream.range(0, restored.size())
+                  .mapToObj(number -> new String(restored.utf8Of(number), UTF_8)))
+          .isEqualTo(then);
       if (random.nextInt(4) == 0) {
         table = restored;
         files = itsFiles;

@@ -1,18 +1,18 @@
 package org.halvern.storage;
 
-import org.halvern.model.Refusal;
-import java.util.stream.IntStream;
-import java.nio.file.Files;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.storage.Fixtures.apply;
 import static org.halvern.storage.Fixtures.event;
 import static org.halvern.storage.Fixtures.live;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,7 +90,9 @@ final class PurgeTest {
   }
 
   private static List<Event> revisions(int revision, int patient) {
-    return IntStream.range(0, 1000).mapToObj(i -> event("e" + i, revision, patient, "A", 0)).toList();
+    return IntStream.range(0, 1000)
+        .mapToObj(i -> event("e" + i, revision, patient, "A", 0))
+        .toList();
   }
 
   @Test

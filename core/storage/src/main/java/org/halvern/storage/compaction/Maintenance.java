@@ -1,8 +1,8 @@
 package org.halvern.storage.compaction;
 
-import java.io.UncheckedIOException;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

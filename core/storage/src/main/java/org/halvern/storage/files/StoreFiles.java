@@ -90,5 +90,4 @@ public final class StoreFiles {
       throw new UncheckedIOException(e);
     }
   }
-
 }

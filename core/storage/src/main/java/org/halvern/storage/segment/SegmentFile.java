@@ -1,6 +1,5 @@
 package org.halvern.storage.segment;
 
-import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.codec.CheckedFile;
 import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.codec.SectionReader;
+import org.halvern.storage.files.Deletions;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;
 import org.jspecify.annotations.Nullable;

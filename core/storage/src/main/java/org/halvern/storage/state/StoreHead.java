@@ -1,8 +1,7 @@
 package org.halvern.storage.state;
 
-import org.halvern.storage.segment.SegmentFile;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.files.FileRef;
+import org.halvern.storage.segment.SegmentFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,21 +1,20 @@
 package org.halvern.storage.write;
 
-import com.carrotsearch.hppc.LongArrayList;
-import org.halvern.storage.segment.RowReader;
-import java.util.function.IntFunction;
-import org.halvern.storage.StoreOptions;
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.halvern.model.Background;
 import org.halvern.model.Details;
+import org.halvern.storage.StoreOptions;
+import org.halvern.storage.segment.RowReader;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Content;
-import org.halvern.storage.state.Kills;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.RowSource;
 import org.halvern.storage.state.StoreState;
@@ -28,7 +27,6 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Purge {
   /** Every version sees a kill with this stamp, and every rewrite drops its row. */
   private static final long FROM_THE_START = 0;
-
 
   private final StoreState state;
   private final StandingRows standing;

@@ -1,6 +1,7 @@
 package org.halvern.storage.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.procedures.LongProcedure;
 import java.nio.file.Path;

@@ -264,7 +264,8 @@ final class Checkpointer {
   /** Returns whether the newest checkpoint is all that is left of the entries before it. */
   private boolean prune(RatisMember running, boolean keepNone) throws IOException {
     long oldestCheckpoint = context.checkpoints().prune();
-    boolean areAttachmentsGone = context.attachments().prune(oldestCheckpoint, running.entries()::lastIndex, keepNone);
+    boolean areAttachmentsGone =
+        context.attachments().prune(oldestCheckpoint, running.entries()::lastIndex, keepNone);
     // The larger the state, the more log is worth keeping to spare a follower the copy.
     long stateBytes =
         context

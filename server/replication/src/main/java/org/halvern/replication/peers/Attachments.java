@@ -1,6 +1,5 @@
 package org.halvern.replication.peers;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.halvern.model.Fsync;
 import org.halvern.model.Refusal;
@@ -177,10 +177,12 @@ public final class Attachments implements AutoCloseable {
   /**
    * Deletes the files that no entry after the checkpoint can name, and that nobody waits for.
    *
-   * @param erases whether slower peers must copy the checkpoint instead, and an entry that is yet to come its files again
+   * @param erases whether slower peers must copy the checkpoint instead, and an entry that is yet
+   *     to come its files again
    * @return whether it has left none that the checkpoint covers
    */
-  public synchronized boolean prune(long checkpointIndex, LongSupplier endOfLog, boolean erases) throws IOException {
+  public synchronized boolean prune(long checkpointIndex, LongSupplier endOfLog, boolean erases)
+      throws IOException {
     boolean areAllGone = true;
     for (Held file : List.copyOf(held.values())) {
       boolean wasUnknown = file.lastIndex == UNKNOWN_INDEX;

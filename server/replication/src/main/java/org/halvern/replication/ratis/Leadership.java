@@ -1,6 +1,5 @@
 package org.halvern.replication.ratis;
 
-import org.halvern.replication.peers.Attachments;
 import com.google.common.collect.Maps;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
+import org.halvern.replication.peers.Attachments;
 import org.halvern.replication.peers.LeaderLatency;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;

@@ -1,15 +1,11 @@
 package org.halvern.site.state;
 
-import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.halvern.storage.files.Deletions;
 
 /** Scratch folders, all of which a restart deletes. */
 public final class Folders {

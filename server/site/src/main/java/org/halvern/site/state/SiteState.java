@@ -1,6 +1,5 @@
 package org.halvern.site.state;
 
-import org.halvern.storage.files.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import org.halvern.site.proto.Verdicts;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
+import org.halvern.storage.files.Deletions;
 import org.jspecify.annotations.Nullable;
 
 /** The site's state machine: it keeps the current {@link Contents}, which each restore replaces. */

@@ -50,6 +50,9 @@ public final class StagedLoads {
   static final String SAVED_PREFIX = "staged-";
   static final String SEALED =
       "a load that removes an event which this corrects is being saved; send it again";
+  public static final String ERASED_MEANWHILE =
+      "a patient of the load was erased meanwhile; send it again";
+
   private static final String NOT_STAGED = "the load is no longer staged";
 
   private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {}
@@ -195,6 +198,8 @@ public final class StagedLoads {
     Optional<Verdict> objection = finished.precedent(change).or(() -> sources.objectionTo(change));
     if (objection.isPresent()) {
       return objection;
+    } else if (!bulkOf(load).fits(store.patients())) {
+      return Optional.of(WriteApplier.tryAgain(ERASED_MEANWHILE));
     }
     boolean isFenced =
         sealed().stream()

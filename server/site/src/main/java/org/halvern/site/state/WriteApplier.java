@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.function.Function;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 import org.halvern.site.proto.CorrectionPart;
 import org.halvern.site.proto.Decisions;
 import org.halvern.site.proto.PartWrite;
@@ -149,8 +150,13 @@ final class WriteApplier {
       patients.register(write.getNewPatients(i), write.getNewPatientNumbers(i));
     }
     List<Event> events = store.newBatch();
-    new EventStreamReader(write.getEvents().newInput())
-        .transferTo(event -> facts.withdrawals.admit(stamp, event, events));
+    try {
+      new EventStreamReader(write.getEvents().newInput())
+          .transferTo(event -> facts.withdrawals.admit(stamp, event, events));
+    } catch (Refusal unreadable) {
+      // Releases 0.3 and 0.4 could log such a write. No replica applied it, so nobody was told so.
+      return Verdict.newBuilder().setConflict(unreadable.getMessage()).build();
+    }
     List<String> newNames =
         events.stream()
             .filter(event -> !event.deleted())

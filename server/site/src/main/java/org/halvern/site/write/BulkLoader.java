@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.halvern.formats.DerivedTags;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.Doubts;
@@ -208,7 +209,9 @@ public final class BulkLoader {
   }
 
   private static Difference.Events admitted(String site, EventSource sent) {
-    return new LocalIds(site).checking(sent.map(DerivedTags::unmarked));
+    return new LocalIds(site)
+        .checking(
+            sent.map(event -> EventFields.checkIfChanged(event, DerivedTags.unmarked(event))));
   }
 
   private boolean isStored(Event event) {

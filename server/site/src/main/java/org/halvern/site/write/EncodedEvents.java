@@ -25,9 +25,12 @@ public record EncodedEvents(ByteString bytes) implements Iterable<Event> {
       writer.write(event);
     }
 
+    /** Reads the events back as every replica will, and so refuses what they would. */
     public EncodedEvents build() throws IOException {
       writer.finish();
-      return new EncodedEvents(output.toByteString());
+      var events = new EncodedEvents(output.toByteString());
+      events.forEach(_ -> {});
+      return events;
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.FormerReadings;
 import org.halvern.formats.NormalText;
@@ -34,7 +35,7 @@ public final class FormerSpellings {
 
   /** The event to log, under the id that it was sent with. */
   public Event asStored(Event sent) {
-    return StaleTags.dropFrom(NormalText.of(sent), rows);
+    return EventFields.checkIfChanged(sent, StaleTags.dropFrom(NormalText.of(sent), rows));
   }
 
   /** The event to log, and then the retractions of the copies that it outdates under other ids. */

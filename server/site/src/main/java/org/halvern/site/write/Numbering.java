@@ -10,6 +10,7 @@ import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.NewPatients;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.StagedLoads;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.PatientNumbers;
 import org.halvern.storage.PatientTable;
@@ -43,8 +44,7 @@ public record Numbering(SiteLog log, SiteState state, MemoryLimit limit) impleme
     int[] numbers =
         names.stream().mapToInt(state.contents().store().patients()::numberOf).toArray();
     if (Ints.contains(numbers, PatientTable.ABSENT)) {
-      throw new Refusal(
-          Refusal.Kind.UNAVAILABLE, "a patient of the load was erased meanwhile; send it again");
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, StagedLoads.ERASED_MEANWHILE);
     }
     return numbers;
   }

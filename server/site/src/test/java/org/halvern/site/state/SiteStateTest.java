@@ -6,79 +6,43 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.site.Events.event;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.halvern.formats.EventStream;
 import org.halvern.formats.source.SupersededNotice;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Ranges;
-import org.halvern.model.SiteVersion;
 import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
-import org.halvern.replication.ReplicatedState;
 import org.halvern.site.Events;
 import org.halvern.site.proto.Command;
-import org.halvern.site.proto.CorrectionPart;
 import org.halvern.site.proto.Decisions;
 import org.halvern.site.proto.FinishedChangesState;
-import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.NewPatients;
-import org.halvern.site.proto.PartWrite;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.SourcesState;
-import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
-import org.halvern.site.proto.Verdicts;
 import org.halvern.site.proto.Write;
-import org.halvern.site.proto.Writes;
-import org.halvern.storage.BulkWriter;
-import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds the state machine the repeated and delayed entries that a cluster makes only rarely. */
-class SiteStateTest {
-  private static final StoreOptions OPTIONS = new StoreOptions(16, 256, 1 << 20, false);
-
-  @TempDir Path folder;
-  private SiteState state;
-  private long position;
-  private long nonce;
-
-  @BeforeEach
-  void start() throws IOException {
-    state = new SiteState(folder.resolve("scratch"), OPTIONS, _ -> {});
-    state.restore(folder, Mark.START);
-  }
-
-  @AfterEach
-  void stop() {
-    state.close();
-  }
-
+class SiteStateTest extends AppliedEntries {
   @Test
   @Timeout(120)
   void anEntryCountsAgainstTheHeapWhileItIsApplied() throws Exception {
@@ -468,85 +432,26 @@ class SiteStateTest {
     assertThat(apply(writes(write(ofRemoved))).getFirst().getStored()).isEqualTo(1);
   }
 
-  private static Command.Builder hold(long step, boolean seals) {
-    return Command.newBuilder()
-        .setHoldLoad(HoldLoad.newBuilder().setLoadId(7).setStep(step).setSeals(seals));
+  @Test
+  void aWriteThatCannotBeReadIsRefusedAndTheOthersOfItsEntryCount() throws IOException {
+    Event unreadable = event("e3", 1, "p7\u001c");
+
+    List<Verdict> verdicts =
+        apply(5, writes(write(event("e2", 1, "p2"), unreadable), write(event("e1", 1, "p1"))));
+
+    assertThat(verdicts).extracting(Verdict::hasConflict).containsExactly(true, false);
+    assertThat(apply(5, part("c", unreadable)).getFirst().hasConflict()).isTrue();
+    assertThat(live()).containsExactly(event("e1", 1, "p1"));
   }
 
-  private void stage(long loadId, List<Event> events) throws IOException {
-    stage(loadId, SourceChange.getDefaultInstance(), bulk -> events.forEach(bulk::add));
-  }
+  /** A replica that had gone back to its checkpoint may have numbered the load. */
+  @Test
+  void aLoadWithTheNumberOfAnErasedNameIsSentAgain() throws IOException {
+    var comparedAfterIt = SourceChange.newBuilder().setComparedAt(9).build();
+    stage(7, comparedAfterIt, bulk -> bulk.add(event("e1", 1, "p1")));
+    state.contents().erasePatients(position, new int[] {0});
 
-  private void stage(long loadId, SourceChange change, Consumer<BulkWriter> content)
-      throws IOException {
-    Path upload = Files.createTempDirectory(folder, "upload");
-    try (BulkWriter bulk =
-        new BulkWriter(
-            upload,
-            names -> names.stream().mapToInt(state.contents().store().patients()::number).toArray(),
-            OPTIONS)) {
-      content.accept(bulk);
-      bulk.finish();
-    }
-    List<Path> files = Folders.list(upload);
-    StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
-    files.forEach(file -> load.addFileNames(file.getFileName().toString()));
-    byte[] command = Commands.encode(Command.newBuilder().setStageLoad(load));
-    state.apply(new LogEntry(next(), ByteBuffer.wrap(command), files));
-    Folders.discard(upload);
-  }
-
-  private void restartFromCheckpoint() throws IOException {
-    Path checkpoint = Files.createTempDirectory(folder, "checkpoint");
-    Mark mark = new Mark(position, position);
-    try (ReplicatedState.Capture capture = state.capture(mark)) {
-      capture.writeTo(checkpoint);
-    }
-    state.restore(checkpoint, mark);
-    Folders.discard(checkpoint);
-  }
-
-  private List<Verdict> apply(Command.Builder command) throws IOException {
-    LogEntry entry = new LogEntry(next(), ByteBuffer.wrap(Commands.encode(command)), List.of());
-    return Verdicts.parseFrom(state.apply(entry)).getVerdictsList();
-  }
-
-  private void applyOld(Command.Builder command) throws IOException {
-    byte[] bytes = command.setFormat(Commands.SECOND_FORMAT).build().toByteArray();
-    state.apply(new LogEntry(next(), ByteBuffer.wrap(bytes), List.of()));
-  }
-
-  private Mark next() {
-    position++;
-    return new Mark(position, position);
-  }
-
-  private List<Event> live() {
-    return liveAt(position, List.of());
-  }
-
-  private List<Event> liveAt(long at, List<Long> released) {
-    List<Event> events = new ArrayList<>();
-    try (StoreView view =
-        state.contents().view(new SiteVersion(1, at, at, List.of(), released, 0, 0, 0, false))) {
-      view.export(events::add);
-    }
-    return events;
-  }
-
-  private Write write(Event... events) {
-    Write.Builder write = Write.newBuilder().setNonce(++nonce);
-    return write.setEvents(ByteString.copyFrom(EventStream.encode(List.of(events)))).build();
-  }
-
-  private Command.Builder part(String correctionId, Event... events) {
-    CorrectionPart.Builder part =
-        CorrectionPart.newBuilder().setCorrectionId(correctionId).addSites("a").addSites("b");
-    return Command.newBuilder()
-        .setPart(PartWrite.newBuilder().setPart(part).setWrite(write(events)));
-  }
-
-  private static Command.Builder writes(Write... writes) {
-    return Command.newBuilder().setWrites(Writes.newBuilder().addAllWrites(List.of(writes)));
+    assertThat(apply(Command.newBuilder().setAdoptLoad(7)).getFirst().hasTryAgain()).isTrue();
+    assertThat(live()).isEmpty();
   }
 }

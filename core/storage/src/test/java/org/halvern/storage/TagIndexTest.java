@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows like OMOP's, and selectors like those of ATLAS's concept sets. */
 class TagIndexTest {
@@ -158,6 +159,23 @@ class TagIndexTest {
             .isInstanceOf(CancellationException.class);
       }
       ViewCheck.checkSelector(view, events, scan, data);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OMOP:", "OMOP:0", "OMOP:07", "OMOP:-7", "OMOP:1000000000000000007"})
+  void aValueThatIsNearlyAnIdIsFoundInASegment(String value) {
+    var data = new RandomData(1, PATIENTS);
+    List<Event> events = rows(2000, 0, data.random);
+    Event first = events.getFirst();
+    events.set(
+        0, first.with(first.details().withTags(ImmutableSortedMap.of("standard_id", value))));
+    try (EventStore store = stored(events);
+        StoreView view = store.view(2, List.of())) {
+      for (Set<String> values : List.of(Set.of(value), Set.of(value, "OMOP:7"))) {
+        ViewCheck.checkSelector(
+            view, events, new Selector.Tagged(ANY, "standard_id", values), data);
+      }
     }
   }
 

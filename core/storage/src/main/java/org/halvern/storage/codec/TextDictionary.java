@@ -90,6 +90,12 @@ public final class TextDictionary {
     return ofStems(found, isThere ? found + 1 : found);
   }
 
+  /** The same, without the text that is the stem alone. */
+  public Stretch numberedWithStem(byte[] stem) {
+    Stretch all = withStem(stem);
+    return new Stretch(endings.lowerBound(all.first, all.end, 0), all.end);
+  }
+
   /** Every text that starts so, and more if the prefix ends with a digit. */
   public Stretch mayStartWith(byte[] prefix) {
     int length = prefix.length;

@@ -105,7 +105,7 @@ final class Analyzer {
     Analyzer whole = new Analyzer(new QueryTokens(text), shared, rows).analyze();
     Filters filters = whole.filters;
     return new Analysis(
-        rows.stages().stream().map(stage -> whole.asOf.clip(stage, filters.scale())).toList(),
+        whole.asOf.clip(rows.stages(), filters.scale()),
         filters.scale(),
         filters.asWritten(),
         filters.rules(),
@@ -283,7 +283,7 @@ final class Analyzer {
       }
     }
     if (!selectors.isEmpty()) {
-      branches.add(selectorsPlace, new Events(anyOf(selectors), selectorsSize, filters));
+      branches.add(selectorsPlace, new Events(Selectors.anyOf(selectors), selectorsSize, filters));
     }
     return branches.size() == 1
         ? branches.getFirst()
@@ -321,17 +321,11 @@ final class Analyzer {
       rejected.add(next.selector());
       size = size.plus(next.size()).asSelector(link.getStart());
     }
-    return accepted.with(new Selector.Except(accepted.selector(), anyOf(rejected)), size);
+    return accepted.with(new Selector.Except(accepted.selector(), Selectors.anyOf(rejected)), size);
   }
 
   private static boolean hasEnds(Selector selector) {
     return Selectors.has(selector, Selector.EndOf.class::isInstance);
-  }
-
-  private static Selector anyOf(List<Selector> selectors) {
-    return selectors.size() == 1
-        ? selectors.getFirst()
-        : new Selector.AnyOf(List.copyOf(selectors));
   }
 
   private Meaning operand(OperandContext operand) {
@@ -382,11 +376,14 @@ final class Analyzer {
       boolean isCopied =
           pattern instanceof Pattern.Picked picked && picked.of().equals(picked.kept());
       Size whole = isCopied ? size.plus(meaning.size()).checked(filter.getStart()) : size;
+      Pattern changed =
+          filter.conversion() == null
+              ? Patterns.filtered(pattern, change)
+              : Patterns.converted(pattern, change);
+      origins.writtenOnce(Patterns.heads(changed).toList());
       Attrition rows = attrition.another();
       rows.begin(() -> "", meaning);
-      rows.add(
-          () -> source.excerpt(filter),
-          new Matches(Patterns.filtered(pattern, change), false, null, whole));
+      rows.add(() -> source.excerpt(filter), new Matches(changed, false, null, whole));
       return rows.end();
     }
     Events events = roles.selector(meaning, atom, "take a comparison or a time filter");

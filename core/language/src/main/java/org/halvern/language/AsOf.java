@@ -2,9 +2,11 @@ package org.halvern.language;
 
 import static org.halvern.model.Times.FOREVER;
 
+import java.util.List;
 import java.util.Optional;
 import org.antlr.v4.runtime.Token;
 import org.halvern.language.grammar.QueryParser.AsOfContext;
+import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.TimeScale;
@@ -37,11 +39,22 @@ record AsOf(String header, long day) {
     return header.isEmpty() ? snapshot.readBy(word) : day;
   }
 
-  /** The stage with its periods, if it has any, clipped to the day. */
-  Stage clip(Stage stage, TimeScale scale) {
+  /**
+   * The stages with the cohort's periods, if it has any, clipped to the day. An earlier stage's
+   * other periods are a step of the later ones, which would not lie inside it if it were clipped.
+   */
+  @SuppressWarnings("ReferenceEquality") // The stages share one tree.
+  List<Stage> clip(List<Stage> stages, TimeScale scale) {
     if (header.isEmpty() || day == Query.UNDATED) {
-      return stage;
+      return stages;
     }
+    Pattern.Periods own = stages.getLast().cohort().periods().orElse(null);
+    return stages.stream()
+        .map(stage -> stage.cohort().periods().orElse(null) == own ? clip(stage, scale) : stage)
+        .toList();
+  }
+
+  private Stage clip(Stage stage, TimeScale scale) {
     Range cut = scale.through(day);
     boolean ofDates = scale == TimeScale.LOCAL_DATES;
     return new Stage(

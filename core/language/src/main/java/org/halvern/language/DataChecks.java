@@ -1,6 +1,7 @@
 package org.halvern.language;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -68,18 +69,20 @@ public final class DataChecks {
    * @param writtenCodes each code and prefix as written, and what it stands for
    * @param writtenTags each tag as written, and the events that would have it
    * @param askedOfTables the codes that are looked for AS WRITTEN in one OMOP table
+   * @param copies of a filter: itself, and the same on any other branches that its text applies to
    */
   DataChecks(
       Query query,
       Map<String, Selector> writtenCodes,
       ListMultimap<String, Selector> writtenTags,
       List<Selector> askedOfTables,
+      Function<Selector, List<Selector>> copies,
       BiFunction<Selector, String, Refusal> refuse) {
     this.refuse = refuse;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
     writtenTags.forEach((text, holders) -> probesByTag.add(Map.entry(text, probe(holders))));
-    addComparisons(query);
-    addMeasurements(new Measurements(query.cohort()));
+    addComparisons(query, copies);
+    addMeasurements(new Measurements(query.cohort(), copies));
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
     List<Selector> events = new ArrayList<>(Selectors.of(query.cohort()));
@@ -143,8 +146,9 @@ public final class DataChecks {
             probe(byId), probe(new Selector.Except(byCode, new Selector.Prefix("OMOP:")))));
   }
 
-  private void addComparisons(Query query) {
+  private void addComparisons(Query query, Function<Selector, List<Selector>> copies) {
     Map<Selector, Integer> ofCodes = new HashMap<>();
+    Set<Selector> judged = Sets.newIdentityHashSet();
     IdentityHashMap<Selector, Integer> ofLists = new IdentityHashMap<>();
     for (Selector part : Selectors.partsOf(query.cohort())) {
       if (boundSearches.size() < MOST_COMPARISONS_SEARCHED) {
@@ -157,7 +161,13 @@ public final class DataChecks {
         continue;
       }
       if (!(valued.unit() instanceof Selector.Unit.Any)) {
-        Selector compared = UnitRules.compared(valued);
+        List<Selector> all = copies.apply(valued);
+        if (!judged.add(all.getFirst())) {
+          continue;
+        }
+        Selector compared =
+            Selectors.anyOf(
+                all.stream().map(each -> UnitRules.compared((Selector.Valued) each)).toList());
         Map<Selector, Integer> known = compared instanceof Selector.Named ? ofCodes : ofLists;
         if (known.putIfAbsent(compared, unitProbes.size()) == null) {
           unitProbes.add(compared);
@@ -335,7 +345,7 @@ public final class DataChecks {
     for (Compared compared : comparisons) {
       notePassedUnits(compared.comparison(), census.units(compared.probe()), notes);
       noteIdleConversions(
-          compared.comparison().of(),
+          unitProbes.get(compared.probe()),
           compared.comparison().unit(),
           census.units(compared.probe()),
           notes);

@@ -40,6 +40,7 @@ final class Flattener {
   private final Map<String, Selector.Code> codes = new HashMap<>();
   private final IdentityHashMap<Selector, Set<String>> qualifiersSeen = new IdentityHashMap<>();
   private final List<Selector> ofTables = new ArrayList<>();
+  private final List<Selector> filters = new ArrayList<>();
   private final WrittenTags tags;
   private final WrittenSets sets;
 
@@ -67,6 +68,11 @@ final class Flattener {
   /** The comparison as written that {@code flat} came from. */
   Selector written(Selector flat) {
     return writtenFilters.getOrDefault(flat, flat);
+  }
+
+  /** Those that {@link #written} knows, in the order in which they were made. */
+  List<Selector> filters() {
+    return filters;
   }
 
   /** All that a code, a prefix or an UNDER has stood for. Empty if it was only a tag's value. */
@@ -144,6 +150,7 @@ final class Flattener {
       case Selector.Filtered filtered -> {
         Selector flat = filtered.on(flatten(filtered.of(), qualifiers));
         writtenFilters.put(flat, filtered);
+        filters.add(flat);
         yield flat;
       }
     };

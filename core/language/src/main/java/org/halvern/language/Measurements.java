@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.halvern.model.AsWritten;
 import org.halvern.model.query.BareCodes;
 import org.halvern.model.query.Cohort;
@@ -28,9 +29,11 @@ final class Measurements {
   private final Set<String> factors = new HashSet<>();
   private final Set<Selector> codesInAnyUnit = Sets.newIdentityHashSet();
   private final List<Selector> inAnyUnit = new ArrayList<>();
+  private final Function<Selector, List<Selector>> copies;
   private int searched;
 
-  Measurements(Cohort cohort) {
+  Measurements(Cohort cohort, Function<Selector, List<Selector>> copies) {
+    this.copies = copies;
     Selectors.of(cohort).forEach(root -> visit(root, root instanceof Selector.Written, false));
   }
 
@@ -94,7 +97,7 @@ final class Measurements {
         if (value.unit() instanceof Selector.Unit.Any
             && !namesUnit
             && codesInAnyUnit.add(bare.of(of))) {
-          inAnyUnit.add(namedCodes(of));
+          inAnyUnit.add(namedCodes(Selectors.anyOf(copies.apply(measured))));
           searched++;
         }
       }

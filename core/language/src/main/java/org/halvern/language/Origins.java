@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.Token;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Guard;
@@ -17,6 +19,8 @@ final class Origins {
   private final IdentityHashMap<Selector, Refusal.Place> places = new IdentityHashMap<>();
 
   private final IdentityHashMap<Guard, String> guardNames = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Selector, Selector> firstCopies = new IdentityHashMap<>();
 
   /** The references that lead to the text being read, from the query's own inwards. */
   private final List<Token> references = new ArrayList<>();
@@ -54,6 +58,30 @@ final class Origins {
 
   void place(Selector selector, Token at) {
     places.put(selector, QueryTokens.place(references.isEmpty() ? at : references.getFirst()));
+  }
+
+  /** Notes that one filter of the text was put on each of some branches. */
+  void writtenOnce(List<Selector> copies) {
+    if (copies.size() > 1) {
+      copies.forEach(copy -> firstCopies.put(copy, copies.getFirst()));
+    }
+  }
+
+  /**
+   * For each filter among the parts, all of its copies, itself included.
+   *
+   * @param written gives the filter as written that a part came from
+   */
+  Function<Selector, List<Selector>> copiesAmong(
+      List<Selector> parts, UnaryOperator<Selector> written) {
+    IdentityHashMap<Selector, List<Selector>> byFirst = new IdentityHashMap<>();
+    for (Selector part : parts) {
+      Selector first = firstCopies.get(written.apply(part));
+      if (first != null) {
+        byFirst.computeIfAbsent(first, _ -> new ArrayList<>()).add(part);
+      }
+    }
+    return part -> byFirst.getOrDefault(firstCopies.get(written.apply(part)), List.of(part));
   }
 
   @Nullable String nameOf(Selector selector) {

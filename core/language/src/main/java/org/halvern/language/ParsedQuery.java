@@ -75,6 +75,7 @@ public final class ParsedQuery {
                     writtenCodes,
                     flattener.tags().holders(),
                     flattener.askedOfTables(),
+                    analysis.origins().copiesAmong(flattener.filters(), flattener::written),
                     (flat, message) -> analysis.origins().error(flattener.written(flat), message)));
   }
 

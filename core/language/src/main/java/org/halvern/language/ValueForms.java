@@ -80,7 +80,7 @@ record ValueForms(Filters filters) {
             unit);
     return new Guards.Built(
         new Guard.Changed(
-            term.selector(), change, offsets, where == Guard.Where.SAME_VISIT, compared),
+            term.selector(), change, offsets, where == Guard.Where.SAME_VISIT, compared, 0),
         size);
   }
 

@@ -9,9 +9,19 @@ import org.halvern.model.query.Selector;
 import org.halvern.model.query.ValueChange;
 import org.jspecify.annotations.Nullable;
 
-/** An event's value as a selector gives it. It is exact, and null for none. */
-record Amount(@Nullable BigDecimal value, Bound.Kind kind, BigDecimal upper, String unit) {
-  static final List<Amount> NONE = List.of(new Amount(null, Bound.Kind.EXACT, BigDecimal.ZERO, ""));
+/**
+ * An event's value as a selector gives it. It is exact, and null for none.
+ *
+ * @param earlier the same before its last conversion, if it has had one
+ */
+record Amount(
+    @Nullable BigDecimal value,
+    Bound.Kind kind,
+    BigDecimal upper,
+    String unit,
+    @Nullable Amount earlier) {
+  static final List<Amount> NONE =
+      List.of(new Amount(null, Bound.Kind.EXACT, BigDecimal.ZERO, "", null));
 
   static Amount of(Event event) {
     Bound bound = event.details().bound();
@@ -19,17 +29,26 @@ record Amount(@Nullable BigDecimal value, Bound.Kind kind, BigDecimal upper, Str
         event.hasValue() ? BigDecimal.valueOf(event.value()) : null,
         bound.kind(),
         BigDecimal.valueOf(bound.upper()),
-        event.unit());
+        event.unit(),
+        null);
   }
 
   Amount converted(Conversion conversion) {
     if (value == null || !conversion.appliesTo(unit)) {
-      return this;
+      return new Amount(value, kind, upper, unit, this);
     }
     BigDecimal factor = BigDecimal.valueOf(conversion.factor());
     BigDecimal plus = BigDecimal.valueOf(conversion.plus());
     return new Amount(
-        value.multiply(factor).add(plus), kind, upper.multiply(factor).add(plus), conversion.to());
+        value.multiply(factor).add(plus),
+        kind,
+        upper.multiply(factor).add(plus),
+        conversion.to(),
+        this);
+  }
+
+  Amount before(int conversions) {
+    return conversions == 0 || earlier == null ? this : earlier.before(conversions - 1);
   }
 
   /** Only on which side of the threshold each number lies matters. */

@@ -1,5 +1,6 @@
 package org.halvern.reference;
 
+import java.util.Comparator;
 import java.util.List;
 import org.halvern.model.AsWritten;
 import org.halvern.model.End;
@@ -7,6 +8,7 @@ import org.halvern.model.Event;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.TimeScale;
 import org.halvern.reference.Moment.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One match of a step: an event, or a period.
@@ -14,6 +16,7 @@ import org.halvern.reference.Moment.Kind;
  * @param to the same as {@code from} if it has no end
  * @param visit empty for none
  * @param amounts its value, by each way in which it has passed its selector and guards
+ * @param event null for a period
  */
 record StepMatch(
     Moment from,
@@ -24,7 +27,11 @@ record StepMatch(
     long date,
     String site,
     String visit,
-    List<Amount> amounts) {
+    List<Amount> amounts,
+    @Nullable Event event) {
+  static final Comparator<Event> ORDER_IN_ROW =
+      Comparator.comparingInt(Event::rankInRow).thenComparing(Event::code);
+
   static StepMatch of(Event event, TimeScale scale) {
     Moment from =
         Moment.of(
@@ -57,7 +64,8 @@ record StepMatch(
         event.localDate(),
         siteOf(event),
         event.details().visit().substring(event.details().visit().indexOf('/') + 1),
-        Amount.NONE);
+        Amount.NONE,
+        event);
   }
 
   /** See {@link Event#heldBy}. */
@@ -67,11 +75,19 @@ record StepMatch(
   }
 
   static StepMatch period(Moment from, Moment to) {
-    return new StepMatch(from, to, true, "", "", from.date(), "", "", Amount.NONE);
+    return new StepMatch(from, to, true, "", "", from.date(), "", "", Amount.NONE, null);
   }
 
   StepMatch with(List<Amount> values) {
-    return new StepMatch(from, to, isSpan, code, concept, date, site, visit, values);
+    return new StepMatch(from, to, isSpan, code, concept, date, site, visit, values, event);
+  }
+
+  boolean comesInItsRowBefore(StepMatch other) {
+    return event != null
+        && other.event != null
+        && !event.details().rowCodes().isEmpty()
+        && event.storedRow().equals(other.event.storedRow())
+        && ORDER_IN_ROW.compare(event, other.event) < 0;
   }
 
   long start() {

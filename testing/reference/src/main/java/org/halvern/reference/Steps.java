@@ -13,12 +13,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 
@@ -210,7 +212,12 @@ final class Steps {
         .takeWhile(row -> row.start() <= step.start() + guard.offsets().max())
         .filter(row -> lies(row, where, step))
         .flatMap(row -> row.amounts().stream())
-        .anyMatch(other -> step.amounts().getFirst().hasChanged(guard.change(), other));
+        .anyMatch(
+            other ->
+                step.amounts()
+                    .getFirst()
+                    .before(guard.laterConversions())
+                    .hasChanged(guard.change(), other));
   }
 
   /** Of rows in order, those that start after the time. */
@@ -269,12 +276,25 @@ final class Steps {
         switch (guard.tally()) {
           case EVENTS -> found;
           case INSTANTS -> found.map(StepMatch::start).distinct();
-          case CODES -> found.map(StepMatch::code).distinct();
-          case CONCEPTS -> found.map(StepMatch::concept).distinct();
+          case CODES -> found.map(firstOfRow(guard.term())).map(StepMatch::code).distinct();
+          case CONCEPTS -> found.map(firstOfRow(guard.term())).map(StepMatch::concept).distinct();
           case DATES -> found.map(StepMatch::date).distinct();
           case SITES -> found.map(StepMatch::site).distinct();
         };
     return counted.limit(guard.count().limit() + 1L).count();
+  }
+
+  /** A stored row counts by the first of its codes that any branch of the term selects. */
+  private UnaryOperator<StepMatch> firstOfRow(Pattern term) {
+    List<Selector> heads = Patterns.heads(term).toList();
+    return row ->
+        heads.stream()
+            .map(head -> rows(terms.computeIfAbsent(head, Pattern.Each::new), Guard.Tally.CODES))
+            .flatMap(
+                all ->
+                    after(row.start() - 1, all).stream()
+                        .takeWhile(other -> other.start() == row.start()))
+            .reduce(row, (first, other) -> other.comesInItsRowBefore(first) ? other : first);
   }
 
   private static boolean lies(StepMatch row, Guard.Where where, StepMatch step) {

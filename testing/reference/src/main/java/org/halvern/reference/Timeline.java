@@ -88,7 +88,7 @@ final class Timeline {
         || seen.stream()
             .filter(other -> other.time() == event.time())
             .filter(other -> other.storedRow().equals(event.storedRow()))
-            .min(Comparator.comparingInt(Event::rankInRow).thenComparing(Event::code))
+            .min(StepMatch.ORDER_IN_ROW)
             .orElseThrow()
             .code()
             .equals(event.code());

@@ -1,12 +1,16 @@
 package org.halvern.match.plan;
 
 import org.halvern.model.Timelines;
+import org.halvern.model.query.AddedIn;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is read of the events that one selector accepts.
  *
  * @param selector its number in the program
  * @param extent which of a patient's rows are enough
+ * @param keyedAmong if a count has several branches, the selector of all their events. A stored row
+ *     has the key of its first event among those.
  */
 public record Leaf(
     int selector,
@@ -15,7 +19,8 @@ public record Leaf(
     Ends ends,
     Key key,
     Origin origin,
-    Dates dates) {
+    Dates dates,
+    @AddedIn(8) @Nullable Integer keyedAmong) {
   /** Which time of an event its row starts at. */
   public enum Clock {
     TIME,
@@ -78,7 +83,7 @@ public record Leaf(
   }
 
   public static Leaf instants(int selector, Clock clock, Timelines.Extent extent) {
-    return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, Origin.NONE, Dates.NONE);
+    return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, Origin.NONE, Dates.NONE, null);
   }
 
   public boolean visits() {
@@ -88,14 +93,15 @@ public record Leaf(
   /** As a site reads it, all of whose rows have one site. */
   public Leaf atHome() {
     return origin == Origin.SITE
-        ? new Leaf(selector, clock, extent, ends, key, Origin.NONE, dates)
+        ? new Leaf(selector, clock, extent, ends, key, Origin.NONE, dates, keyedAmong)
         : this;
   }
 
   /** Whether its rows are instants with their local dates, and nothing more. */
   public boolean isDatedInstants() {
     return equals(
-        new Leaf(selector, Clock.TIME, extent, Ends.NONE, Key.NONE, Origin.NONE, Dates.SHOWN));
+        new Leaf(
+            selector, Clock.TIME, extent, Ends.NONE, Key.NONE, Origin.NONE, Dates.SHOWN, null));
   }
 
   /** As a blurred summary holds it: with no local dates, and the ranks of births as exact rows. */
@@ -107,7 +113,8 @@ public record Leaf(
         ends,
         clock == Clock.BIRTH_RANK ? Key.EVENT : key,
         origin,
-        Dates.NONE);
+        Dates.NONE,
+        keyedAmong);
   }
 
   /** Whether its rows are distinct starts and nothing more. */

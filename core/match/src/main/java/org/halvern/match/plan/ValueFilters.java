@@ -50,6 +50,15 @@ final class ValueFilters implements Guard.Parts {
     };
   }
 
+  /** A step's selector as it was before its guards became filters. */
+  static Selector unpaired(Selector events) {
+    return switch (events) {
+      case Selector.Paired paired -> unpaired(paired.of());
+      case Selector.Filtered filter -> filter.on(unpaired(filter.of()));
+      default -> events;
+    };
+  }
+
   private Cohort cohort(Cohort cohort) {
     return switch (cohort) {
       case Cohort.Matching(Pattern pattern) -> new Cohort.Matching(term(pattern));
@@ -122,7 +131,26 @@ final class ValueFilters implements Guard.Parts {
   }
 
   private Pattern passing(Pattern step, Guard test) {
-    return Patterns.filtered(step, events -> new Selector.Paired(events, test, byDay));
+    int later = laterConversions(test);
+    return Patterns.filtered(step, events -> paired(events, test, later));
+  }
+
+  /** Puts the test where it was written, below so many of the events' last conversions. */
+  private Selector paired(Selector events, Guard test, int later) {
+    if (later == 0) {
+      return new Selector.Paired(events, test, byDay);
+    }
+    var filter = (Selector.Filtered) events;
+    return filter.on(
+        paired(filter.of(), test, later - (filter instanceof Selector.Converted ? 1 : 0)));
+  }
+
+  /** All tests of one step have the same. */
+  private static int laterConversions(Guard test) {
+    return test instanceof Guard.Changed changed
+        ? changed.laterConversions()
+        : ((Guard.Some) test)
+            .guards().stream().mapToInt(ValueFilters::laterConversions).max().orElse(0);
   }
 
   private static Guard given(Guard guard, Guard test, Guard outcome) {

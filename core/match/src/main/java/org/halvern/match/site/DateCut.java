@@ -72,6 +72,11 @@ record DateCut(long lastDate) {
     }
 
     @Override
+    public boolean mayEndEarly(Timelines.Batch batch) {
+      return of.mayEndEarly(batch);
+    }
+
+    @Override
     public List<Runnable> preparations() {
       return of.preparations();
     }

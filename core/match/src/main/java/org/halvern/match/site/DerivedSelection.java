@@ -71,8 +71,13 @@ final class DerivedSelection implements Timelines.Selection {
     }
   }
 
+  @Override
+  public boolean mayEndEarly(Timelines.Batch batch) {
+    return isAmendedIn(batch);
+  }
+
   /** See {@link AsWritten#isAmended}. */
-  boolean isAmendedIn(Timelines.Batch batch) {
+  private boolean isAmendedIn(Timelines.Batch batch) {
     return parts.stream().anyMatch(part -> part.isAmendedIn(batch));
   }
 

@@ -8,9 +8,12 @@ import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.RowOrigins;
 import org.halvern.match.eval.Rows;
@@ -49,9 +52,9 @@ final class EventRows implements Timelines.EventSink {
       columns = new long[] {start, end, key, visit, dating};
     }
 
-    void addTo(RowSink rows) {
-      if (columns != null) {
-        rows.add(columns[0], columns[1], columns[2], columns[3], columns[4]);
+    void addTo(RowSink rows, Twin keyed) {
+      if (columns != null && keyed.columns != null) {
+        rows.add(columns[0], columns[1], keyed.columns[2], columns[3], columns[4]);
       }
     }
   }
@@ -73,6 +76,9 @@ final class EventRows implements Timelines.EventSink {
   /** The events of each stored row, or of several that are alike. */
   private final Map<Fingerprint, List<Twin>> twins = new LinkedHashMap<>();
 
+  /** The first event of each of those rows in the leaf's {@link Leaf#keyedAmong} selector. */
+  private final Map<Fingerprint, Twin> firsts = new HashMap<>();
+
   private String lastCode = "";
   private long keyOfLastCode;
   private long eventCount;
@@ -93,14 +99,32 @@ final class EventRows implements Timelines.EventSink {
     if (codes.isEmpty()) {
       add(lane, event, toRows);
     } else {
-      Scratch.checkFits(INSTANTS_PER_EVENT * ++copyCount);
-      scratch.charge(LONGS_PER_EVENT);
-      Timelines.Row copy = event.copy();
-      var twin = new Twin(copy.event());
-      add(lane, copy, twin);
-      var row = Fingerprint.of(lane, copy.event().storedRow(), copy.visit());
-      twins.computeIfAbsent(row, _ -> new ArrayList<>(2)).add(twin);
+      copy(
+          lane,
+          event,
+          (row, twin) -> twins.computeIfAbsent(row, _ -> new ArrayList<>(2)).add(twin));
     }
+  }
+
+  /** Takes an event of the leaf's {@link Leaf#keyedAmong} selector. */
+  void acceptForKey(int lane, Timelines.Row event) {
+    eventCount++;
+    if (!event.rowCodes().isEmpty()) {
+      copy(lane, event, (row, twin) -> firsts.merge(row, twin, BinaryOperator.minBy(FIRST_IN_ROW)));
+    }
+  }
+
+  boolean hasRowsOfSeveralCodes() {
+    return !twins.isEmpty();
+  }
+
+  private void copy(int lane, Timelines.Row event, BiConsumer<Fingerprint, Twin> sink) {
+    Scratch.checkFits(INSTANTS_PER_EVENT * ++copyCount);
+    scratch.charge(LONGS_PER_EVENT);
+    Timelines.Row copy = event.copy();
+    var twin = new Twin(copy.event());
+    add(lane, copy, twin);
+    sink.accept(Fingerprint.of(lane, copy.event().storedRow(), copy.visit()), twin);
   }
 
   long eventCount() {
@@ -108,12 +132,12 @@ final class EventRows implements Timelines.EventSink {
   }
 
   Rows build() {
-    for (List<Twin> ofRow : twins.values()) {
+    for (Map.Entry<Fingerprint, List<Twin>> row : twins.entrySet()) {
       Cancellation.check();
-      String code = Collections.min(ofRow, FIRST_IN_ROW).code;
-      for (Twin twin : ofRow) {
+      String code = Collections.min(row.getValue(), FIRST_IN_ROW).code;
+      for (Twin twin : row.getValue()) {
         if (twin.code.equals(code)) {
-          twin.addTo(toRows);
+          twin.addTo(toRows, firsts.getOrDefault(row.getKey(), twin));
         }
       }
     }

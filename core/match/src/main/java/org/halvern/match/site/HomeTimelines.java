@@ -49,22 +49,25 @@ record HomeTimelines(String site, Timelines store) implements Timelines {
   }
 
   private Selector stored(Selector selector) {
-    return ValueSource.storedOf(sourcesOf(selector));
+    return StoredComparisons.events(here(selector));
   }
 
   private List<ValueSource> sourcesOf(Selector selector) {
-    return ValueSource.of(
-        Selectors.has(selector, Selector.At.class::isInstance)
-            ? new OwnSite(site).resolve(selector)
-            : selector);
+    return ValueSource.of(here(selector));
+  }
+
+  private Selector here(Selector selector) {
+    return Selectors.has(selector, Selector.At.class::isInstance)
+        ? new OwnSite(site).resolve(selector)
+        : selector;
   }
 
   private Selection selection(Selector selector, boolean byDate) {
-    List<ValueSource> sources = sourcesOf(selector);
-    if (sources.stream().anyMatch(source -> !source.tests().isEmpty())) {
-      return new PairedSelection(sources, byDate, store, this::sourcesOf);
+    Selector own = here(selector);
+    if (Selectors.has(own, Selector.Paired.class::isInstance)) {
+      return new PairedSelection(ValueSource.of(own), byDate, store, this::sourcesOf);
     }
-    Selector stored = ValueSource.storedOf(sources);
+    Selector stored = StoredComparisons.events(own);
     return byDate ? store.selectDates(stored) : store.select(stored);
   }
 

@@ -66,9 +66,16 @@ public sealed interface Guard {
    * step's own has changed so. A bound is no value.
    *
    * @param compared the {@link Selector.Compared} of the step's events and the term's
+   * @param laterConversions how many of the step's last conversions were written after this guard,
+   *     which reads the value before them
    */
   record Changed(
-      Selector term, ValueChange change, Range offsets, boolean sameVisit, Selector compared)
+      Selector term,
+      ValueChange change,
+      Range offsets,
+      boolean sameVisit,
+      Selector compared,
+      @AddedIn(8) int laterConversions)
       implements Guard {}
 
   /** Counts the guards that hold. None of them counts between steps. */
@@ -94,7 +101,8 @@ public sealed interface Guard {
               changed.change,
               changed.offsets,
               changed.sameVisit,
-              parts.selector(changed.compared));
+              parts.selector(changed.compared),
+              changed.laterConversions);
       case Counted counted ->
           new Counted(
               parts.term(counted.term),
@@ -112,6 +120,29 @@ public sealed interface Guard {
       case Some(Count count, List<Guard> guards) ->
           new Some(count, guards.stream().map(each -> each.map(parts)).toList());
     };
+  }
+
+  /** The same test, of a step that has been given one more conversion. */
+  default Guard beforeAConversion() {
+    return switch (this) {
+      case Changed changed ->
+          new Changed(
+              changed.term,
+              changed.change,
+              changed.offsets,
+              changed.sameVisit,
+              changed.compared,
+              changed.laterConversions + 1);
+      case Some some when readsValue() ->
+          new Some(some.count, some.guards.stream().map(Guard::beforeAConversion).toList());
+      default -> this;
+    };
+  }
+
+  /** Whether it depends on its own step's value. */
+  default boolean readsValue() {
+    return this instanceof Changed
+        || (this instanceof Some some && some.guards.stream().anyMatch(Guard::readsValue));
   }
 
   /** Whether it depends on which site holds its own step. */

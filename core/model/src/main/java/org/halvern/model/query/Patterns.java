@@ -55,22 +55,33 @@ public final class Patterns {
 
   /** With a filter on the events of its last step, which must be no periods. */
   public static Pattern filtered(Pattern pattern, UnaryOperator<Selector> filter) {
+    return changed(pattern, filter, guard -> guard);
+  }
+
+  /** The same with a conversion, which the guards that the step already has do not see. */
+  public static Pattern converted(Pattern pattern, UnaryOperator<Selector> conversion) {
+    return changed(pattern, conversion, Guard::beforeAConversion);
+  }
+
+  private static Pattern changed(
+      Pattern pattern, UnaryOperator<Selector> filter, UnaryOperator<Guard> ofGuard) {
+    UnaryOperator<Pattern> inside = part -> changed(part, filter, ofGuard);
     return switch (pattern) {
       case Pattern.Each(Selector selector) -> new Pattern.Each(filter.apply(selector));
       case Pattern.Births(Selector selector) -> new Pattern.Births(filter.apply(selector));
       case Pattern.Edge(boolean first, Selector of, Selector kept) ->
           new Pattern.Edge(first, of, filter.apply(kept));
       case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
-          new Pattern.Picked(first, of, filtered(kept, filter));
+          new Pattern.Picked(first, of, inside.apply(kept));
       case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
-          new Pattern.Guarded(filtered(operand, filter), guards);
+          new Pattern.Guarded(inside.apply(operand), guards.stream().map(ofGuard).toList());
       case Pattern.Alternatives(List<Pattern> branches) ->
-          new Pattern.Alternatives(branches.stream().map(each -> filtered(each, filter)).toList());
+          new Pattern.Alternatives(branches.stream().map(inside).toList());
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
-          new Pattern.Spanned(filtered(inner, filter), maxSeconds);
-      case Pattern.Completion(Pattern of) -> new Pattern.Completion(filtered(of, filter));
+          new Pattern.Spanned(inside.apply(inner), maxSeconds);
+      case Pattern.Completion(Pattern of) -> new Pattern.Completion(inside.apply(of));
       case Pattern.Sequence sequence ->
-          endingWith(sequence, filtered(sequence.parts().getLast(), filter));
+          endingWith(sequence, inside.apply(sequence.parts().getLast()));
       case Pattern.Periods _ -> throw new IllegalArgumentException("periods are no events");
     };
   }

@@ -17,6 +17,13 @@ public final class Selectors {
     return '"' + text.replace("\"", "\"\"") + '"';
   }
 
+  /** The events of any of these. */
+  public static Selector anyOf(List<Selector> selectors) {
+    return selectors.size() == 1
+        ? selectors.getFirst()
+        : new Selector.AnyOf(List.copyOf(selectors));
+  }
+
   /** Every selector written in the cohort and every part of one, each instance once. */
   public static List<Selector> partsOf(Cohort cohort) {
     return partsOf(of(cohort));

@@ -51,16 +51,31 @@ public record Event(
     return new Event(id, revision, deleted, patient, code, time, value, unit, newDetails);
   }
 
-  /** Whether the two are copies of one revision; see {@link Details#agreeWith}. */
-  public boolean sameContent(Event other) {
-    if ((deleted && other.deleted) || isErased() || other.isErased()) {
-      return id.equals(other.id) && revision == other.revision;
+  /**
+   * Whether this, as it is sent, repeats an earlier copy of its revision. If not, it conflicts. See
+   * {@link Details#agreeWith}.
+   *
+   * <p>What {@link #erased} leaves of a sent event repeats anything, as its content is unknown. The
+   * reverse does not hold: erased patients are kept out, so live content is another patient's.
+   */
+  public boolean sameContent(Event earlier) {
+    if ((deleted && earlier.deleted) || isErased()) {
+      return id.equals(earlier.id) && revision == earlier.revision;
     }
-    return with(other.details).equals(other) && details.agreeWith(other.details, revision);
+    return with(earlier.details).equals(earlier) && details.agreeWith(earlier.details, revision);
   }
 
-  /** Nobody knows any more what it said, so any copy of its revision is a repeat. */
-  private boolean isErased() {
+  /**
+   * What stays of it if its patient is erased. A correction leaves a retraction, or what it
+   * corrected, which may be another patient's event, would count again.
+   */
+  public Optional<Event> erased() {
+    return revision > 1
+        ? Optional.of(retraction(id, revision).with(Details.ERASED.withSource(details.source())))
+        : Optional.empty();
+  }
+
+  public boolean isErased() {
     return deleted && details.tags().equals(Details.ERASED.tags());
   }
 

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.halvern.model.Background;
@@ -33,6 +34,7 @@ import org.halvern.storage.state.Visibility;
 import org.halvern.storage.write.LiveBatch;
 import org.halvern.storage.write.OldSpellings;
 import org.halvern.storage.write.Purge;
+import org.halvern.storage.write.RevisionRules.Edition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -61,6 +63,7 @@ public final class EventStore implements AutoCloseable {
   private final PatientFiles patientFiles;
   private List<SegmentFile> filesOfErasedRows = List.of();
   private long rewrittenForRemoval = -1;
+  private Edition edition = Edition.CURRENT;
   private long lastFullTailNanos = System.nanoTime();
 
   /** A purge replaces it, since it changes what old versions hold. */
@@ -121,6 +124,13 @@ public final class EventStore implements AutoCloseable {
     return patients;
   }
 
+  /** Chooses the rules for what is applied or adopted from now on. */
+  public void judgeBy(Edition rules) {
+    synchronized (head) {
+      edition = rules;
+    }
+  }
+
   /** An empty batch to fill and then apply. This first makes room for it, if that is due. */
   public EventBatch newBatch() {
     flushIfBehind();
@@ -146,7 +156,7 @@ public final class EventStore implements AutoCloseable {
 
   /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */
   public BatchOutcome apply(long stamp, List<Event> events) {
-    return store(stamp, events, false, LiveBatch::new);
+    return store(stamp, events, false, this::judge);
   }
 
   /**
@@ -154,13 +164,13 @@ public final class EventStore implements AutoCloseable {
    * settled it reserves its revisions against other content, but never counts as stored.
    */
   public BatchOutcome applyPart(long stamp, List<Event> events) {
-    return store(stamp, events, true, LiveBatch::new);
+    return store(stamp, events, true, this::judge);
   }
 
   /** What {@link #apply} would refuse the batch for. Its patients need not be registered. */
   public Optional<BatchOutcome> conflictIn(List<Event> events) {
     synchronized (head) {
-      return Optional.of(new LiveBatch(head.state(), patients, EventBatch.of(events)).outcome())
+      return Optional.of(judge(head.state(), patients, EventBatch.of(events)).outcome())
           .filter(BatchOutcome.Conflict.class::isInstance);
     }
   }
@@ -174,6 +184,10 @@ public final class EventStore implements AutoCloseable {
       return new OldSpellings(pin.state, patients, normal)
           .restate(batch -> store(stamp, batch, false, LiveBatch::restating));
     }
+  }
+
+  private LiveBatch judge(StoreState state, PatientTable table, EventBatch events) {
+    return new LiveBatch(state, table, events, edition);
   }
 
   private interface Judge {
@@ -252,7 +266,7 @@ public final class EventStore implements AutoCloseable {
   public Optional<BatchOutcome> adopt(long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew) {
     maintenance.noteBulkLoad();
     synchronized (head) {
-      return bulk.adoptInto(head, stamp, patients, mustBeNew);
+      return bulk.adoptInto(head, stamp, patients, edition, mustBeNew);
     }
   }
 
@@ -293,6 +307,15 @@ public final class EventStore implements AutoCloseable {
       head.lastRemoval = stamp;
       cache = new ReadCache(options.cacheBytes());
       return purge.removed();
+    }
+  }
+
+  /** Takes rows that are no events out of every version, as part of the last purge. */
+  public void purgeAlso(Function<NewestRows, NewestRows.Marks> chooser) {
+    synchronized (head) {
+      try (NewestRows rows = newestRows()) {
+        head.publish(Purge.without(head.state(), chooser.apply(rows)::rowsIn));
+      }
     }
   }
 

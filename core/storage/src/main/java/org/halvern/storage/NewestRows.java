@@ -21,6 +21,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.CopiedIds;
@@ -390,6 +391,13 @@ public final class NewestRows implements AutoCloseable {
               }
             }
           });
+    }
+
+    RoaringBitmap rowsIn(RowSource source) {
+      int size = bits.containsKey(source) ? sizeOf(source) : 0;
+      var rows = new RoaringBitmap();
+      IntStream.range(0, size).filter(row -> has(source, row)).forEach(rows::add);
+      return rows;
     }
 
     private AtomicLongArray wordsOf(RowSource source) {

@@ -231,14 +231,7 @@ public final class PatientTable {
     forEachPair(folder, ref, this::register);
   }
 
-  /** Whether it {@link #admits} every pair of a file. */
-  boolean admitsAll(Path folder, FileRef ref) {
-    boolean[] all = {true};
-    forEachPair(folder, ref, (name, number) -> all[0] &= admits(name, number));
-    return all[0];
-  }
-
-  private static void forEachPair(Path folder, FileRef ref, ObjIntConsumer<String> action) {
+  static void forEachPair(Path folder, FileRef ref, ObjIntConsumer<String> action) {
     Path file = folder.resolve(ref.name());
 
     StoreFiles.on(

@@ -26,6 +26,7 @@ import org.halvern.storage.state.RowSource;
 import org.halvern.storage.state.StoreHead;
 import org.halvern.storage.state.StoreState;
 import org.halvern.storage.write.RevisionRules;
+import org.halvern.storage.write.RevisionRules.Edition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -86,7 +87,7 @@ public final class PreparedBulk implements AutoCloseable {
           chunk.compareWith(cleared, earlier, groups);
         }
         // Only adoption decides, but the rows that are found stale now need no judging then.
-        var _ = judge(new RevisionRules(cleared), comparedAt);
+        var _ = judge(new RevisionRules(cleared, Edition.CURRENT), comparedAt);
       }
     } catch (RuntimeException e) {
       close();
@@ -103,7 +104,23 @@ public final class PreparedBulk implements AutoCloseable {
 
   /** Whether its patients still have the numbers that it gives them. If not, it cannot count. */
   public synchronized boolean fits(PatientTable patients) {
-    return chunks.stream().allMatch(chunk -> patients.admitsAll(folder, chunk.files.patients()));
+    return patientsWhere((name, number) -> !patients.admits(name, number)).isEmpty();
+  }
+
+  /** The numbers of its patients whose name and number pass a test. */
+  public synchronized RoaringBitmap patientsWhere(BiPredicate<String, Integer> test) {
+    var found = new RoaringBitmap();
+    for (PreparedChunk chunk : chunks) {
+      PatientTable.forEachPair(
+          folder,
+          chunk.files.patients(),
+          (name, number) -> {
+            if (test.test(name, number)) {
+              found.add(number);
+            }
+          });
+    }
+    return found;
   }
 
   /** Registers its patients, so that {@link #liveEvent} can name them. */
@@ -172,7 +189,11 @@ public final class PreparedBulk implements AutoCloseable {
 
   /** Makes the load part of the store. The caller holds the head's monitor. */
   synchronized Optional<BatchOutcome> adoptInto(
-      StoreHead head, long stamp, PatientTable patients, Predicate<Event> mustBeNew) {
+      StoreHead head,
+      long stamp,
+      PatientTable patients,
+      Edition edition,
+      Predicate<Event> mustBeNew) {
     if (spent) {
       throw new IllegalStateException("this bulk load was already adopted or closed");
     }
@@ -193,7 +214,7 @@ public final class PreparedBulk implements AutoCloseable {
             .toList();
     Set<RowSource> present = sourcesOf(state);
     chunks.forEach(chunk -> chunk.catchUp(state, changed, present));
-    var admission = new RevisionRules(state);
+    var admission = new RevisionRules(state, edition);
     Optional<BatchOutcome.Conflict> found = judge(admission, stamp);
     if (found.isPresent()
         || chunks.stream()

@@ -54,16 +54,17 @@ public record Content(
     return new Event(id, revision, isRetraction(), patientName, code, time, value, unit, details);
   }
 
-  /** Whether two copies of that revision may have this content and the other. */
-  public boolean agreesWith(Content other, long revision) {
-    return equals(other)
-        || isErased()
-        || other.isErased()
-        || (with(other.details).equals(other) && details.agreeWith(other.details, revision));
+  /** See {@link Event#sameContent}. */
+  public boolean agreesWith(Content earlier, long revision) {
+    return equals(earlier) || byNumber(revision).sameContent(earlier.byNumber(revision));
   }
 
-  private boolean isErased() {
-    return isRetraction() && details.tags().equals(Details.ERASED.tags());
+  public boolean isErased() {
+    return isRetraction() && byNumber(1).isErased();
+  }
+
+  private Event byNumber(long revision) {
+    return toEvent("", revision, Integer.toString(patient));
   }
 
   @Override

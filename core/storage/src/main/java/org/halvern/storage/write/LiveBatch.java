@@ -14,6 +14,7 @@ import org.halvern.storage.state.Content;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.StoreState;
 import org.halvern.storage.state.Tail;
+import org.halvern.storage.write.RevisionRules.Edition;
 import org.jspecify.annotations.Nullable;
 
 /** A batch of events, judged whole against one state before any of it is stored. */
@@ -29,8 +30,8 @@ public final class LiveBatch {
   private final BatchOutcome outcome;
 
   /** The batch will be born at the state's stamp. */
-  public LiveBatch(StoreState state, PatientTable patients, EventBatch events) {
-    this(state, patients, events, new RevisionRules(state));
+  public LiveBatch(StoreState state, PatientTable patients, EventBatch events, Edition edition) {
+    this(state, patients, events, new RevisionRules(state, edition));
   }
 
   /** For stored events in another spelling, each of which takes the place of its own revision. */
@@ -69,7 +70,7 @@ public final class LiveBatch {
       Event event = entry.event();
       EventBatch.Entry copy = seen.putIfAbsent(new Revision(event.id(), event.revision()), entry);
       if (copy != null) {
-        if (!copy.event().sameContent(event)) {
+        if (!admission.repeats(event, copy.event())) {
           return event;
         }
         continue;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.halvern.model.Background;
 import org.halvern.model.Details;
@@ -85,9 +86,14 @@ public final class Purge {
           }
         }
       }
-      return retractions.addedTo(
-          state.mapLayers(layer -> layer.with(layer.kills().with(FROM_THE_START, rowsIn(layer)))));
+      return retractions.addedTo(without(state, source -> requireNonNull(rows.get(source))));
     }
+  }
+
+  /** The state in which no version has these rows. */
+  public static StoreState without(StoreState state, Function<RowSource, RoaringBitmap> rows) {
+    return state.mapLayers(
+        layer -> layer.with(layer.kills().with(FROM_THE_START, rows.apply(layer.source()))));
   }
 
   /** The rows that still stood, on which all replicas agree. */

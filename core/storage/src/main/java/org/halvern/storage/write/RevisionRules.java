@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.halvern.model.Event;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdLookup;
 import org.halvern.storage.state.Content;
@@ -26,9 +27,17 @@ public final class RevisionRules implements AutoCloseable {
     NEW
   }
 
+  /** An entry of the log is always judged by the rules under which it was written. */
+  public enum Edition {
+    /** Until release 0.4, an erasure's retraction agreed with any content. */
+    FIRST,
+    CURRENT
+  }
+
   private record Found(RowSource source, int row, long revision, long born, boolean waiting) {}
 
   private final StoreState state;
+  private final Edition edition;
   private final Map<RowSource, Kills.Batch> kills = new HashMap<>();
   private final List<Found> history = new ArrayList<>();
   private final IdLookup lookup;
@@ -37,7 +46,8 @@ public final class RevisionRules implements AutoCloseable {
   private boolean restates;
 
   /** Closing it ends the judging. The kills stay. */
-  public RevisionRules(StoreState state) {
+  public RevisionRules(StoreState state, Edition edition) {
+    this.edition = edition;
     this.state = state;
     lookup = new IdLookup(state.segmentFiles());
     standing = new StandingRows(state);
@@ -45,7 +55,7 @@ public final class RevisionRules implements AutoCloseable {
 
   /** Rules by which the stored revision is new again, whatever its content. */
   static RevisionRules forRestating(StoreState state) {
-    var rules = new RevisionRules(state);
+    var rules = new RevisionRules(state, Edition.CURRENT);
     rules.restates = true;
     return rules;
   }
@@ -58,12 +68,26 @@ public final class RevisionRules implements AutoCloseable {
       return Verdict.NEW;
     }
     for (Found found : history) {
-      if (found.revision == revision
-          && !found.source.content(found.row).agreesWith(content, revision)) {
+      if (found.revision == revision && !repeats(content, found)) {
         return Verdict.CONFLICT;
       }
     }
     return revision == storedRevision ? Verdict.STALE : Verdict.NEW;
+  }
+
+  /** For two copies of one revision within a batch. */
+  boolean repeats(Event sent, Event earlier) {
+    return sent.sameContent(earlier) || (edition == Edition.FIRST && earlier.isErased());
+  }
+
+  private boolean repeats(Content sent, Found found) {
+    Content earlier = found.source.content(found.row);
+    if (edition == Edition.FIRST && (sent.isErased() || earlier.isErased())) {
+      return true;
+    }
+    // A repeat takes a waiting row's place, so an erased patient's must not pass for another's.
+    return sent.agreesWith(earlier, found.revision)
+        && (!found.waiting || sent.isRetraction() == earlier.isRetraction());
   }
 
   /**

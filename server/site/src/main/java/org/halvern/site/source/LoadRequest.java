@@ -310,7 +310,7 @@ public final class LoadRequest {
   }
 
   /** The name under which the site stores a patient of the load. */
-  String patient(String id) {
+  public String patient(String id) {
     return isLocal(ids()) ? new LocalIds(site).nameOf(id) : id;
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.Applied;
 import org.halvern.replication.CommandBytes;
+import org.halvern.replication.Replica;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Verdicts;
@@ -16,7 +17,10 @@ import org.halvern.site.proto.Verdicts;
 /** The bytes of log entries and of their results. */
 public final class Commands {
   /** The version of both the entries and the checkpoint file. */
-  static final int FORMAT = 5;
+  static final int FORMAT = 6;
+
+  /** That of release 0.4.0, which a group logs until it has switched. */
+  static final int FIFTH_FORMAT = 5;
 
   /** That of release 0.1.0, in which the ledger numbered patients and alone kept outcomes. */
   static final int FIRST_FORMAT = 1;
@@ -26,13 +30,23 @@ public final class Commands {
 
   private Commands() {}
 
+  /** In the newest format that all of the proposer's group can apply. */
+  public static byte[] encode(Command.Builder command, Replica proposer) {
+    return inFormatOf(proposer, command).toByteArray();
+  }
+
+  /** The same bytes, which are not put together on the heap. */
+  public static CommandBytes encodeLarge(Command.Builder command, Replica proposer) {
+    return CommandBytes.of(inFormatOf(proposer, command));
+  }
+
+  /** For a group that is known to have switched. */
   public static byte[] encode(Command.Builder command) {
     return command.setFormat(FORMAT).build().toByteArray();
   }
 
-  /** The same bytes, which are not put together on the heap. */
-  public static CommandBytes encodeLarge(Command.Builder command) {
-    return CommandBytes.of(command.setFormat(FORMAT).build());
+  private static Command inFormatOf(Replica proposer, Command.Builder command) {
+    return command.setFormat(proposer.hasSwitched() ? FORMAT : FIFTH_FORMAT).build();
   }
 
   /** One verdict for each write, part or load of the entry. */

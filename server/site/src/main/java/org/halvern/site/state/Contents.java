@@ -13,6 +13,7 @@ import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.UnknownFormatException;
+import org.halvern.model.Withdrawals;
 import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState.Capture;
@@ -25,6 +26,7 @@ import org.halvern.storage.EventStore;
 import org.halvern.storage.FrozenStore;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
+import org.halvern.storage.write.RevisionRules.Edition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -48,6 +50,10 @@ public final class Contents {
   private final StagedLoads loads;
   private final WriteApplier writes;
   private final EarlierDataSets earlierDataSets = new EarlierDataSets(this);
+
+  /** It rises only with the entries', since a sibling of the last release may copy a checkpoint. */
+  private int checkpointFormat;
+
   private volatile long expiredBefore;
   private volatile SiteReport progress;
   private volatile SiteReport reportable;
@@ -69,6 +75,7 @@ public final class Contents {
     this.loads = new StagedLoads(folder, store, sources, finished);
     this.writes =
         new WriteApplier(store, facts, sources, finished, loads, saved.getRefusedNoncesList());
+    this.checkpointFormat = Math.max(Commands.FIFTH_FORMAT, saved.getFormat());
     this.expiredBefore = saved.getExpiredBefore();
     this.reportable =
         facts.reportAt(
@@ -226,6 +233,7 @@ public final class Contents {
   private List<Verdict> carryOut(LogEntry entry) throws IOException {
     Command command = Commands.decode(entry.command());
     long stamp = entry.position();
+    checkpointFormat = Math.max(checkpointFormat, command.getFormat());
     if (command.getFormat() > Commands.FIRST_FORMAT && !facts.isUpgraded()) {
       facts.upgrade(stamp);
     }
@@ -234,6 +242,9 @@ public final class Contents {
     if (respelled > 0) {
       isCostlyToReplay.set(true);
     }
+    boolean keepsErasedOut = command.getFormat() > Commands.FIFTH_FORMAT;
+    store.judgeBy(keepsErasedOut ? Edition.CURRENT : Edition.FIRST);
+    Withdrawals keptOut = keepsErasedOut ? withdrawals().list() : Withdrawals.NONE;
     List<Verdict> verdicts = new ArrayList<>();
     switch (command.getKindCase()) {
       case WRITES -> {
@@ -254,24 +265,21 @@ public final class Contents {
       case ENROLMENT -> facts.enrol(Enrolment.parseFrom(command.getEnrolment()));
       case NEW_PATIENTS -> {
         List<String> names = command.getNewPatients().getNamesList();
-        withdrawals().noteNewPatients(stamp, names);
+        withdrawals().noteNewPatients(stamp, command.getFormat(), names);
         names.forEach(store.patients()::number);
       }
       case STAGE_LOAD -> {
         withdrawals().noteLoad(stamp, command.getStageLoad().getChange().getComparedAt());
         loads.stage(command.getStageLoad(), entry.attachments());
       }
-      case ADOPT_LOAD -> {
-        withdrawals().noteLoad(stamp, stamp);
-        verdicts.add(loads.adopt(stamp, command.getAdoptLoad(), expiredBefore, writes::verdict));
-      }
+      case ADOPT_LOAD -> verdicts.add(adopt(stamp, command.getAdoptLoad(), keptOut));
       case ERASURE ->
           erasePatients(stamp, sources.erase(stamp, command.getErasure(), store, expiredBefore));
       case WITHDRAWALS -> withdrawals().add(stamp, command.getWithdrawals());
-      case PURGE -> purge(stamp, command.getPurge());
+      case PURGE -> purge(stamp, command.getPurge(), /* takesHolds= */ keepsErasedOut);
       case SCRUBBED_THROUGH -> withdrawals().noteScrub(stamp, command.getScrubbedThrough());
       case FILLER -> {}
-      case HOLD_LOAD -> verdicts.add(loads.hold(command.getHoldLoad(), expiredBefore));
+      case HOLD_LOAD -> verdicts.add(loads.hold(command.getHoldLoad(), expiredBefore, keptOut));
       case DROP_LOAD -> loads.drop(command.getDropLoad());
       case EXPIRE_BEFORE -> {
         expiredBefore = Math.max(expiredBefore, command.getExpireBefore());
@@ -288,11 +296,30 @@ public final class Contents {
     return verdicts;
   }
 
-  private void purge(long stamp, PurgePatients purge) {
+  /**
+   * Other sites count on a sealed load, so it is adopted, and loses its erased patients at once.
+   */
+  private Verdict adopt(long stamp, long loadId, Withdrawals keptOut) {
+    withdrawals().noteLoad(stamp, stamp);
+    RoaringBitmap erased = loads.erasedIn(loadId, keptOut);
+    if (!erased.isEmpty() && !loads.isSealed(loadId)) {
+      loads.drop(loadId);
+      return WriteApplier.tryAgain(StagedLoads.ERASED_MEANWHILE);
+    }
+    Verdict verdict = loads.adopt(stamp, loadId, expiredBefore, writes::verdict);
+    var purge = PurgePatients.newBuilder().setErasedInList(keptOut.id().erased());
+    purge(stamp, purge.addAllPatients(erased).build(), /* takesHolds= */ true);
+    return verdict;
+  }
+
+  private void purge(long stamp, PurgePatients purge, boolean takesHolds) {
     withdrawals().notePurge(purge);
     if (purge.getPatientsCount() > 0) {
       facts.countChanged(
           store.purge(stamp, RoaringBitmap.bitmapOf(Ints.toArray(purge.getPatientsList()))));
+      if (takesHolds) {
+        store.purgeAlso(RepeatedEvents::holdsOfNothing);
+      }
     }
   }
 
@@ -315,7 +342,7 @@ public final class Contents {
   Capture capture() throws IOException {
     SiteCheckpoint.Builder saved =
         SiteCheckpoint.newBuilder()
-            .setFormat(Commands.FORMAT)
+            .setFormat(checkpointFormat)
             .setExpiredBefore(expiredBefore)
             .setReportablePosition(reportable.position())
             .setReportableHash(reportable.hash())

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.halvern.ledger.WithdrawalCalls;
-import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.PurgePatients;
@@ -51,16 +50,19 @@ public final class KeptWithdrawals {
       return;
     }
     noteMention(stamp);
-    if (event.revision() > 1) {
-      write.add(
-          Event.retraction(event.id(), event.revision())
-              .with(Details.ERASED.withSource(event.details().source())));
-    }
+    event.erased().ifPresent(write::add);
   }
 
-  void noteNewPatients(long stamp, List<String> patients) {
+  /**
+   * An erased name gets a number only if the erasure overtook its load. The ledger then has the
+   * name again, so since release 0.5 the erasure counts as ordered anew.
+   */
+  synchronized void noteNewPatients(long stamp, int format, List<String> patients) {
     if (patients.stream().anyMatch(list::erases)) {
       noteMention(stamp);
+      if (format > Commands.FIFTH_FORMAT) {
+        progress = progress.toBuilder().setOrderedAt(stamp).build();
+      }
     }
   }
 

@@ -1,11 +1,14 @@
 package org.halvern.site.state;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.halvern.formats.source.ControlRow;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -15,6 +18,7 @@ import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PreparedBulk;
+import org.halvern.storage.SourceRows;
 
 /**
  * The events of a write that a source has stored already.
@@ -77,6 +81,24 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
                       }));
     }
     found.holds.sort(Comparator.comparing(Event::id));
+    return found;
+  }
+
+  /** The holders' rows whose events a purge took. They would hold the next one with such an id. */
+  static NewestRows.Marks holdsOfNothing(NewestRows stored) {
+    NewestRows.Marks found = stored.new Marks();
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      Consumer<Row> check =
+          row ->
+              ControlRow.in(row.event(), Hold.class)
+                  .filter(hold -> finder.findWithWaiting(hold.id()).isEmpty())
+                  .ifPresent(_ -> found.add(row));
+      for (String holder : Iterables.concat(List.of(""), stored.sources())) {
+        SourceRows holds = SourceRows.named(holder).retractions().where(Hold::mayBeOne);
+        stored.scan(holds, stored.new Marks(), _ -> true, check);
+        stored.scanWaiting(holds, check);
+      }
+    }
     return found;
   }
 

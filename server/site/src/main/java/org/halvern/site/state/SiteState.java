@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.halvern.model.Background;
 import org.halvern.model.Refusal;
+import org.halvern.model.Withdrawals;
 import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState;
@@ -57,6 +58,12 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
     return Math.max(
         erasedBeforeRestore,
         current == null ? 0 : current.withdrawals().progress().getErasedAtPurge());
+  }
+
+  /** The list as far as this replica knows it, which during a restore is not at all. */
+  public Withdrawals withdrawals() {
+    Contents current = contents;
+    return current == null ? Withdrawals.NONE : current.withdrawals().list();
   }
 
   /** Tries again to delete the scratch files that would not go, and says whether all have. */

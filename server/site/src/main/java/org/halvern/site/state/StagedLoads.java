@@ -24,6 +24,7 @@ import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Background;
 import org.halvern.model.Event;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.SourceChange;
@@ -33,6 +34,7 @@ import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PreparedBulk;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Bulk loads whose files are in the log but do not count yet.
@@ -144,12 +146,17 @@ public final class StagedLoads {
   }
 
   /** A load that can no longer count is dropped when it is to be sealed. */
-  Verdict hold(HoldLoad hold, long expiredBefore) {
+  Verdict hold(HoldLoad hold, long expiredBefore, Withdrawals keptOut) {
     Staged before = staged.get(hold.getLoadId());
     if (before == null) {
       return WriteApplier.tryAgain(NOT_STAGED);
     }
     if (hold.getStep() > before.load().getHold().getStep()) {
+      long loadId = hold.getLoadId();
+      if (hold.getSeals() && !isSealed(loadId) && !erasedIn(loadId, keptOut).isEmpty()) {
+        drop(loadId);
+        return WriteApplier.tryAgain(ERASED_MEANWHILE);
+      }
       var load =
           new Staged(
               before.load().toBuilder().setHold(hold).build(), before.folder(), before.prepared());
@@ -164,6 +171,20 @@ public final class StagedLoads {
       }
     }
     return Verdict.newBuilder().setStored(0).build();
+  }
+
+  /** The numbers of the load's patients whom the list erases. */
+  RoaringBitmap erasedIn(long loadId, Withdrawals list) {
+    Staged load = staged.get(loadId);
+    return load == null || list.id().erased() == 0
+        ? new RoaringBitmap()
+        : bulkOf(load)
+            .patientsWhere(
+                (name, number) -> list.erases(name) && store.patients().admits(name, number));
+  }
+
+  boolean isSealed(long loadId) {
+    return sealed().stream().anyMatch(load -> load.load().getLoadId() == loadId);
   }
 
   /** Whether the write corrects a row that a sealed load removes. */

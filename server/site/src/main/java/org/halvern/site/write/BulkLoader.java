@@ -100,6 +100,7 @@ public final class BulkLoader {
   private final EventWriter writer;
   private final PatientNumbers numbers;
   private final Eraser eraser;
+  private final ErasureFilter erasures;
   private final Witness ledger;
   private final Path scratch;
   private final StoreOptions options;
@@ -125,6 +126,7 @@ public final class BulkLoader {
     this.writer = writer;
     this.numbers = numbers;
     this.eraser = eraser;
+    this.erasures = new ErasureFilter(state);
     this.ledger = ledger;
     this.scratch = scratch;
     this.options = options;
@@ -268,12 +270,17 @@ public final class BulkLoader {
                   .setGeneration(asked.getGeneration())
                   .setComparedAt(appliedPosition());
           try (LoadProgress.Steps steps = progress.begin(asked.getId());
-              VariedLoads.Turn inTurn = varied.new Turn(steps.counting(events));
+              VariedLoads.Turn inTurn =
+                  varied.new Turn(steps.counting(erasures.forComparing(events, request)));
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
                   new Difference(
-                      request, folder, options, bulk::newCollector, inTurn::holdFindings)) {
+                      request,
+                      folder,
+                      options,
+                      () -> erasures.before(bulk.newCollector()),
+                      inTurn::holdFindings)) {
             bulk.chargeTo(room::holdWritten);
             EventStore store = state.contents().store();
             difference.find(
@@ -495,7 +502,7 @@ public final class BulkLoader {
       Difference.Events events = steps.counting(piece.read()::next);
       long count = 0;
       for (Event event = events.next(); event != null; event = events.next()) {
-        action.accept(event);
+        erasures.of(event).ifPresent(action);
         if (count % EVENTS_BETWEEN_ROOM_CHECKS == 0) {
           requireRoom();
         }

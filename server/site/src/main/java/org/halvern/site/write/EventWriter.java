@@ -242,8 +242,8 @@ public final class EventWriter {
     }
   }
 
-  private static Write.Builder writeOf(EncodedEvents events) {
-    return Write.newBuilder().setEvents(events.bytes());
+  private Write.Builder writeOf(EncodedEvents events) {
+    return Write.newBuilder().setEvents(new ErasureFilter(state).of(events).bytes());
   }
 
   private static Write withNewNonce(Write.Builder write) {
@@ -307,7 +307,7 @@ public final class EventWriter {
   private List<Logged> commitTogether(List<Write> writes) {
     Command.Builder command =
         Command.newBuilder().setWrites(Writes.newBuilder().addAllWrites(writes));
-    Applied applied = log.replica().propose(Commands.encode(command), TIMEOUT);
+    Applied applied = log.replica().propose(Commands.encode(command, log.replica()), TIMEOUT);
     List<Logged.Builder> results =
         Commands.verdicts(applied).stream()
             .map(verdict -> SiteLog.logged(applied.mark(), verdict))

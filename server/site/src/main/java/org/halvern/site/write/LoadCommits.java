@@ -48,7 +48,7 @@ record LoadCommits(SiteLog log, SiteState state) {
     long loadId = ThreadLocalRandom.current().nextLong();
     StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
     files.forEach(file -> load.addFileNames(file.getFileName().toString()));
-    byte[] stage = Commands.encode(Command.newBuilder().setStageLoad(load));
+    byte[] stage = Commands.encode(Command.newBuilder().setStageLoad(load), log.replica());
     Stopwatch clock = Stopwatch.createStarted();
     Mark staged = log.replica().propose(stage, files, timeoutFor(files)).mark();
     long copiedMillis = clock.elapsed().toMillis();

@@ -2,7 +2,6 @@ package org.halvern.site.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,11 +59,7 @@ public final class PatientEraser {
     long through = contents.progress().position();
     Withdrawals list = keeper.catchUp();
     PatientTable table = contents.store().patients();
-    List<Integer> patients =
-        IntStream.range(0, table.nextNumber())
-            .filter(number -> isToErase(table.utf8Of(number), list))
-            .boxed()
-            .toList();
+    List<Integer> patients = toErase(table, list);
     if (contents.isReplaced()) {
       // The numbers may be those of another history.
       return;
@@ -78,12 +73,18 @@ public final class PatientEraser {
                     .setThrough(through)));
     if (eraser.isQuiet()) {
       eraser.logErasure(patients, through, 0);
-      // A name stays if it has got new events, or its position has expired.
-      if (contents.withdrawals().progress().getMentionedAt() > through
-          || !Iterables.any(patients, number -> isToErase(table.utf8Of(number), list))) {
+      // A load may have brought such a patient meanwhile, or the position may have expired.
+      if (toErase(table, list).isEmpty()) {
         log.apply(Command.newBuilder().setScrubbedThrough(through));
       }
     }
+  }
+
+  private static List<Integer> toErase(PatientTable table, Withdrawals list) {
+    return IntStream.range(0, table.nextNumber())
+        .filter(number -> isToErase(table.utf8Of(number), list))
+        .boxed()
+        .toList();
   }
 
   /** The list trims what it is asked, and would take a blanked name for a pseudonym like "10". */

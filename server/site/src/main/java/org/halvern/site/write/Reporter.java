@@ -191,7 +191,7 @@ public final class Reporter {
           "this site has reported to another ledger; an admin must run \"halvern rebuild-ledger\"");
     }
     Enrolment next = Enrolments.at(standing);
-    byte[] entry = Commands.encode(Command.newBuilder().setEnrolment(next.toByteString()));
+    byte[] entry = Commands.encode(Command.newBuilder().setEnrolment(next.toByteString()), replica);
     replica.await(replica.propose(entry, EventWriter.TIMEOUT).mark(), EventWriter.TIMEOUT);
     SiteReport progress = state.contents().reportable();
     Standing answer = send(progress).join();

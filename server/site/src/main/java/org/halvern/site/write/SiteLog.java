@@ -27,14 +27,14 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
 
   /** Commits a command that has one verdict. */
   Logged commit(Command.Builder command, Deadline deadline) {
-    return logged(replica.propose(Commands.encode(command), deadline.left()));
+    return logged(replica.propose(Commands.encode(command, replica), deadline.left()));
   }
 
   /** Likewise, for one with a far deadline, which only a site that has its majority may use up. */
   Logged commitLarge(Command.Builder command, Deadline deadline) {
     return logged(
         replica.proposeWhileLed(
-            Commands.encodeLarge(command), deadline.left(), MOST_WITHOUT_LEADER));
+            Commands.encodeLarge(command, replica), deadline.left(), MOST_WITHOUT_LEADER));
   }
 
   private static Logged logged(Applied applied) {
@@ -128,7 +128,7 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
 
   /** Commits a command that has no verdict. */
   Mark record(Command.Builder command, Deadline deadline) {
-    return replica.propose(Commands.encode(command), deadline.left()).mark();
+    return replica.propose(Commands.encode(command, replica), deadline.left()).mark();
   }
 
   /** Likewise, and returns once this replica has applied it. */

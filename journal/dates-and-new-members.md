@@ -13,7 +13,7 @@ Sites of 5,000 patients overstate the fixed costs.
 ## The snapshot's date
 
 An id must fix `TODAY`, so the date is in the log, and it never falls. The plain way is for the leader to stamp each entry. But then one leader whose clock says 2099 spoils `TODAY` for good.
-Every audited command already carries the asking node's time. So an entry takes the earlier of the leader's day and the latest asker's. Two wrong clocks can still do it, and a rebuild of the ledger resets the date.
+Every audited command already carries the asking node's time. So an entry takes the earlier of the leader's day and the latest asker's. Two wrong clocks can still do it, and a rebuild of the ledger resets the date. One turned out to be enough, so [a vote](the-networks-date.md) has replaced this.
 
 ## TODAY
 

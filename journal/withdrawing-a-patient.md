@@ -43,7 +43,7 @@ After a rebuild, one of the sites that handed in had logged the list. Its report
 
 **A later act beats an earlier one, acknowledged or not.** No entry has ballot *b* before *b* was spread, so every later step 1 gives a higher one.
 This is what step 2 is for. Without it, an undo that failed could lie at one silent site while the ledger forgets it unnoticed, gives its number or a lower one to a new withdrawal, and acknowledges that. The undo would win when the site came back.
-An act that failed may still take effect later, as any write may, but never over one that began after it. A late copy of a request with the same `Idempotency-Key` gets the same ballot.
+An act that failed may still take effect later, as any write may, but never over one that began after it. A late copy of a request with the same `Idempotency-Key` gets the same ballot. A request whose first copy is late needs [a turn](turns-of-an-admin.md).
 
 **A query sees every acknowledged act.** The entry that gives its snapshot also names the list's digest, for an old id too. Every gateway that merges a part uses exactly that list or declines.
 The list is applied where a range's patients are first numbered for the merge (`Directory.shown`), so no stage, bound or tally ever has the patient, and no site is asked about them.

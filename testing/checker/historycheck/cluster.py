@@ -79,6 +79,13 @@ class Cluster:
     def serves(self, node: str) -> bool:
         return self.status(node).get("state") == "serving"
 
+    def request_in_turn(self, node: str, method: str, path: str, body: Json | None, timeout: float = 15) -> Reply:
+        """An admin's act. A node of release 0.4.0 gives no turns, and needs none."""
+        given = self.request(node, "POST", "/v1/admin/turns", timeout=timeout)
+        if given.status not in (200, 404):
+            return given
+        return self.request(node, method, path, body, timeout, turn=given.json().get("turn"))
+
     def request(
         self,
         node: str,
@@ -89,6 +96,7 @@ class Cluster:
         hang_up_at: float | None = None,
         token: str | None = None,
         await_cue: Callable[[], object] = lambda: None,
+        turn: str | None = None,
     ) -> Reply:
         """Sends once. With `hang_up_at`, sends only that share of the body and then closes the connection.
 
@@ -105,6 +113,7 @@ class Cluster:
             "Authorization": f"Bearer {token or self.token}",
             "Content-Type": "application/json",
             "Content-Length": str(len(content)),
+            **({"Halvern-Turn": turn} if turn else {}),
         }
         try:
             if hang_up_at is not None:

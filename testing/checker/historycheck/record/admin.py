@@ -80,7 +80,8 @@ class Admin:
 
     def _about_token(self, method: str, token: str, random: Random, body: Json | None = None) -> int:
         node = random.choice(self._cluster.groups["ledger"])
-        return self._cluster.request(node, method, f"/v1/admin/tokens/checker-{_hash(token)[:12]}", body).status
+        path = f"/v1/admin/tokens/checker-{_hash(token)[:12]}"
+        return self._cluster.request_in_turn(node, method, path, body).status
 
     def read_audit_trail(self) -> None:
         start = self._history.now()

@@ -63,5 +63,5 @@ class Consents:
     def _send(self, order: str, patients: list[str], random: Random) -> None:
         node, start = random.choice(self._cluster.groups["ledger"]), self._history.now()
         request = {"patients": patients, "erase": order == "erase", "undo": order == "undo"}
-        reply = self._cluster.request(node, "POST", "/v1/admin/withdrawals", request, timeout=60)
+        reply = self._cluster.request_in_turn(node, "POST", "/v1/admin/withdrawals", request, timeout=60)
         self._history.add(Consent(order, patients, start, self._history.now(), reply.status))

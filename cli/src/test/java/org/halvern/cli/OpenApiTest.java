@@ -301,6 +301,10 @@ class OpenApiTest {
     if (operation.path("parameters").toString().contains("RequiredIdempotencyKey")) {
       request.header("Idempotency-Key", UUID.randomUUID().toString());
     }
+    if (operation.path("parameters").toString().contains("Turn")) {
+      request.header(
+          "Halvern-Turn", call(200, role, "POST", "/v1/admin/turns", null).path("turn").asText());
+    }
     assertThat(operation.has("requestBody")).as(target).isEqualTo(body != null);
     byte[] sent = new byte[0];
     if (body != null) {

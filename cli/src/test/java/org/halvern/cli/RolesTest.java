@@ -64,6 +64,7 @@ class RolesTest {
       GET /v1/vocabularies                     counts members write:a write:b
       GET /v1/vocabularies/{version}           counts members write:a write:b
       POST /v1/vocabularies
+      POST /v1/admin/turns
       POST /v1/sites/{site}/shared-ids         write:a
       POST /v1/events                          write:a
       POST /v1/loads                           write:a

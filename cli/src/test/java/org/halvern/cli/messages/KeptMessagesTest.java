@@ -70,6 +70,7 @@ class KeptMessagesTest {
       site-log site.Command site.Verdicts site.SiteCheckpoint ledger.Enrolment ledger.Outcome ledger.Note
       ledger-log ledger.Batch ledger.Results ledger.StoredCorrection ledger.StoredExpiry
       ledger-log ledger.StoredLoss ledger.StoredPin ledger.StoredRegistration ledger.StoredSite
+      ledger-log ledger.StoredAct
       """;
 
   /** By their full names, less the version. */
@@ -138,7 +139,18 @@ class KeptMessagesTest {
 
   private static void compare(String version) throws IOException {
     Path file = KEPT.resolve(version + ".txt");
+    Path additions = KEPT.resolve(version + ".added.txt");
     List<String> today = VERSIONS.get(version).lines();
+    if (Files.exists(additions)) {
+      List<String> released = Files.readAllLines(file);
+      compare(version, file, today.stream().filter(released::contains).toList());
+      compare(version, additions, today.stream().filter(line -> !released.contains(line)).toList());
+    } else {
+      compare(version, file, today);
+    }
+  }
+
+  private static void compare(String version, Path file, List<String> today) throws IOException {
     if (Boolean.getBoolean("messages.write")
         && (!Files.exists(file) || Files.readAllLines(file).getFirst().equals(HEADING))) {
       Files.write(file, Stream.concat(Stream.of(HEADING), today.stream()).toList());

@@ -283,9 +283,12 @@ public final class HalvernClient implements AutoCloseable {
     return calls.call(gateways, method, path, body);
   }
 
-  /** Any repeatable JSON call of the ledger. */
+  /** Any repeatable JSON call of the ledger. A change never overrules one that is sent later. */
   public JsonNode callLedger(String method, String path, @Nullable Object body) {
-    return calls.call(ledger, method, path, body);
+    // A ledger that needs a rebuild may be unable to give a turn.
+    return method.equals("GET") || path.startsWith("/v1/admin/rebuild")
+        ? calls.call(ledger, method, path, body)
+        : calls.callInTurn(ledger, method, path, body);
   }
 
   /** Posts a body of any size to a site. It waits up to an hour for its turn among the loads. */
@@ -314,7 +317,9 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Posts a body of any size to a gateway. */
   public JsonNode uploadToGateway(String path, String contentType, BodyWriter body) {
-    return calls.upload(gateways, path, contentType, body);
+    return path.equals("/v1/vocabularies")
+        ? calls.uploadInTurn(gateways, path, contentType, body)
+        : calls.upload(gateways, path, contentType, body);
   }
 
   /** Asks one node once, and returns whatever it says. */

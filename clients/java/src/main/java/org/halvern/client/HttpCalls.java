@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.PackedAnswer;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.http.HttpServer;
 import org.jspecify.annotations.Nullable;
@@ -76,26 +77,29 @@ final class HttpCalls implements AutoCloseable {
   }
 
   JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
-    return call(nodes, method, path, body, _ -> method.equals("GET"));
+    return call(nodes, path, json(method, body), _ -> method.equals("GET"));
+  }
+
+  /** A call by which an admin changes something. */
+  JsonNode callInTurn(Failover nodes, String method, String path, @Nullable Object body) {
+    return call(nodes, path, inTurn(nodes, json(method, body)), _ -> false);
   }
 
   /** Posts a live write. A large one may itself keep its node from being ready in time. */
   JsonNode write(Failover nodes, String path, Object body) {
     return call(
         nodes,
-        "POST",
         path,
-        body,
+        json("POST", body),
         request -> request.bodyPublisher().orElseThrow().contentLength() < LARGE_WRITE_BYTES);
   }
 
   private JsonNode call(
       Failover nodes,
-      String method,
       String path,
-      @Nullable Object body,
+      HttpRequest.Builder request,
       Predicate<HttpRequest> isCheapToRepeat) {
-    HttpRequest.Builder request = json(method, body).timeout(HalvernClient.DEFAULT_PATIENCE);
+    request.timeout(HalvernClient.DEFAULT_PATIENCE);
     return nodes.call(
         retryTime,
         (node, untried) -> {
@@ -162,13 +166,21 @@ final class HttpCalls implements AutoCloseable {
   }
 
   JsonNode upload(Failover nodes, String path, String contentType, BodyWriter writer) {
+    return upload(nodes, path, authorized(), contentType, writer);
+  }
+
+  private JsonNode upload(
+      Failover nodes,
+      String path,
+      HttpRequest.Builder request,
+      String contentType,
+      BodyWriter writer) {
     var body = new StreamedBody(writer, executor, UPLOAD_STALL);
     // Waiting for "100 Continue" lets a refusal be read, not lost in a connection reset.
-    HttpRequest.Builder request =
-        authorized()
-            .header("Content-Type", contentType)
-            .expectContinue(true)
-            .POST(HttpRequest.BodyPublishers.fromPublisher(body));
+    request
+        .header("Content-Type", contentType)
+        .expectContinue(true)
+        .POST(HttpRequest.BodyPublishers.fromPublisher(body));
     return nodes.call(
         retryTime,
         (node, _) -> {
@@ -190,6 +202,25 @@ final class HttpCalls implements AutoCloseable {
             throw e;
           }
         });
+  }
+
+  /** An upload by which an admin changes something. */
+  JsonNode uploadInTurn(Failover nodes, String path, String contentType, BodyWriter writer) {
+    return upload(nodes, path, inTurn(nodes, authorized()), contentType, writer);
+  }
+
+  /** All attempts share the turn, so that none can overrule an act that is sent later. */
+  private HttpRequest.Builder inTurn(Failover nodes, HttpRequest.Builder request) {
+    try {
+      JsonNode given = call(nodes, HttpServer.TURNS_PATH, json("POST", null), _ -> true);
+      return request.header(HttpServer.TURN_HEADER, given.required("turn").asText());
+    } catch (Refusal refusal) {
+      if (refusal.code() != ErrorCode.NOT_FOUND) {
+        throw refusal;
+      }
+      // A node of release 0.4.0 gives no turns, and the ledger needs none until all are upgraded.
+      return request;
+    }
   }
 
   /** Like an upload, it may take any time while its node is healthy. */

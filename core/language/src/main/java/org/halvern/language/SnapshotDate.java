@@ -32,7 +32,7 @@ final class SnapshotDate {
         () ->
             QueryTokens.error(
                 word,
-                "%s needs the snapshot's date, and a release up to 0.3.0 made this snapshot without one. Give a date before any DEFINE: AS OF \"2024-06-30\";"
+                "%s needs the snapshot's date, and this one has none that can be trusted: the clocks were wrong or disagreed when it was made (see \"halvern status\"), or a release up to 0.3.0 made it. Give a date before any DEFINE: AS OF \"2024-06-30\";"
                     .formatted(word.getText())));
   }
 

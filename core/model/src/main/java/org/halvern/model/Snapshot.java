@@ -14,7 +14,9 @@ import java.util.function.Predicate;
  * @param rules the version of the query rules that it keeps: 0 if release 0.1.0 made it, and 1 if
  *     0.2.0 did
  * @param directory the state of the ledger's directory that names its patients
- * @param date the UTC day on which it was made, unless a release up to 0.3.0 made it
+ * @param date the UTC day on which it was made, unless a release up to 0.3.0 made it, or the clocks
+ *     left the day in doubt
+ * @param isMisdated whether that date has turned out to be ahead
  */
 public record Snapshot(
     String id,
@@ -23,7 +25,8 @@ public record Snapshot(
     long vocabularyVersion,
     int rules,
     Directory.Place directory,
-    Optional<LocalDate> date) {
+    Optional<LocalDate> date,
+    boolean isMisdated) {
   /** The rules of every snapshot that this release makes. */
   public static final int CURRENT_RULES = 2;
 
@@ -51,7 +54,7 @@ public record Snapshot(
       long vocabularyVersion,
       int rules,
       Directory.Place directory) {
-    this(id, sequence, sites, vocabularyVersion, rules, directory, Optional.empty());
+    this(id, sequence, sites, vocabularyVersion, rules, directory, Optional.empty(), false);
   }
 
   /** The same cut, as if the network had only those of its sites that pass the test. */
@@ -63,7 +66,13 @@ public record Snapshot(
         vocabularyVersion,
         rules,
         directory,
-        date);
+        date,
+        isMisdated);
+  }
+
+  /** The day that a query's {@code TODAY} stands for. */
+  public Optional<LocalDate> today() {
+    return date.filter(_ -> !isMisdated);
   }
 
   /** Whether some site may hold patients of whom nobody knows, so that no count has a bound. */

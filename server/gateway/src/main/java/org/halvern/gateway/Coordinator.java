@@ -124,7 +124,7 @@ record Coordinator(
                     memory,
                     attempt.startNanos,
                     deadline))
-            .onSnapshot(snapshot.rules(), snapshot.date());
+            .onSnapshot(snapshot.rules(), snapshot.today());
     try {
       query = expand(query, snapshot, memory, deadline);
     } catch (Refusal refusal) {

@@ -363,7 +363,8 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
         old.vocabularyVersion(),
         old.rules(),
         new Directory.Place(0, 0, 0, list, erasedAtLedger > 0, mayHideTooMany),
-        old.date());
+        old.date(),
+        /* isMisdated= */ false);
   }
 
   boolean isReady() {

@@ -1,16 +1,19 @@
 package org.halvern.ledger;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.halvern.ledger.wire.AcceptLoss;
 import org.halvern.ledger.wire.ChangeWithdrawals;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
+import org.halvern.ledger.wire.Intent;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Pin;
@@ -25,6 +28,9 @@ import org.halvern.model.Withdrawals;
 public final class LedgerAdmin {
 
   private static final Nothing NOTHING = Nothing.getDefaultInstance();
+
+  /** The ledger stores the order of withdrawals by these groups of patients, so it is fixed. */
+  private static final int GROUP_BITS = 12;
 
   private final Ledger ledger;
   private final AuditTrail trail;
@@ -132,12 +138,19 @@ public final class LedgerAdmin {
   }
 
   /** Every copy of a request gets the same one. It changes nobody, and is not audited. */
-  public WithdrawalsNow takeBallot(String who) {
+  public WithdrawalsNow takeBallot(String who, byte[] patients, Withdrawals.Order order) {
+    Intent.Builder intent = Intent.newBuilder().setHides(order != Withdrawals.Order.UNDO);
+    ByteBuffer hashes = ByteBuffer.wrap(patients);
+    IntStream.range(0, patients.length / Withdrawals.KEY_BYTES)
+        .map(i -> hashes.getInt(i * Withdrawals.KEY_BYTES) >>> (Integer.SIZE - GROUP_BITS))
+        .distinct()
+        .forEach(intent::addGroups);
     return ledger
         .call(
             keys.get()
                 .putOn(
-                    Command.newBuilder().setTakeBallot(NOTHING), Act.onNetwork(who, "ballot", "")))
+                    Command.newBuilder().setTakeBallot(NOTHING).setIntent(intent),
+                    Act.onNetwork(who, "ballot", "")))
         .getWithdrawals();
   }
 

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.halvern.ledger.wire.ClockReading;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.ErasureProgress;
 import org.halvern.ledger.wire.Floors;
@@ -66,8 +67,15 @@ public final class LedgerClient implements AutoCloseable {
             InstantSource.system());
     lateAudit = new LateAudit(node, ledger, audit);
     node.http().alsoAccept(tokens);
+    if (node.self().role() != Role.SITE) {
+      new Turns(ledger, this::seen).addTo(node.http());
+    }
     node.rpcServer()
         .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.testify(testimony.get()));
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.READ_CLOCK,
+            (_, _) -> ClockReading.newBuilder().setTimeMillis(System.currentTimeMillis()).build());
     node.rpcServer().handleBlocking(LedgerMethods.CALL_BACK, (_, _) -> callBack());
     node.rpcServer()
         .handleBlocking(

@@ -55,7 +55,8 @@ final class Messages {
                 withdrawals.getDigest(), withdrawals.getWhoIsHidden(), withdrawals.getErased()),
             withdrawals.getWhoIsHidden() != cut.getWhoWasHidden(),
             withdrawals.getInDoubt() && withdrawals.getHidden() > withdrawals.getErased()),
-        cut.getDay() == 0 ? Optional.empty() : Optional.of(LocalDate.ofEpochDay(cut.getDay())));
+        cut.getDay() == 0 ? Optional.empty() : Optional.of(LocalDate.ofEpochDay(cut.getDay())),
+        cut.getIsMisdated());
   }
 
   static SiteVersion version(Version version) {

@@ -8,22 +8,38 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Turn;
 import org.halvern.model.Refusal;
 import org.halvern.node.http.HttpServer;
 
 /**
  * What all copies of one HTTP request share, at whichever node they arrive. The ledger carries out
  * the first, and gives the others its result.
+ *
+ * @param turn when the request was made; without one it counts from when it arrives
  */
-public record RequestKey(String text) {
+public record RequestKey(String text, Optional<Turn> turn) {
   public static final String HEADER = HttpServer.KEY_HEADER;
+
+  public RequestKey(String text) {
+    this(text, Optional.empty());
+  }
 
   /** The request's own, or a new one if its client sent none. */
   public static RequestKey of(Context request) {
     String sent = request.header(HEADER);
-    return sent == null || sent.isEmpty() ? fresh() : new RequestKey(sent);
+    return new RequestKey(
+        sent == null || sent.isEmpty() ? fresh().text : sent,
+        Optional.ofNullable(request.header(HttpServer.TURN_HEADER)).map(Turns::parse));
+  }
+
+  /** For an act that shows or destroys something, which the ledger refuses without a turn. */
+  public RequestKey needingTurn() {
+    return new RequestKey(
+        text, Optional.of(turn.orElse(Turn.newBuilder().setMissing(true).build())));
   }
 
   /** For an act whose late copy would destroy what a later one has made. */
@@ -48,6 +64,7 @@ public record RequestKey(String text) {
     for (String part : List.of(text, act.who(), act.kind(), act.subject())) {
       id.putInt(part.length()).putString(part, UTF_8);
     }
+    turn.ifPresent(command::setTurn);
     return command.setRequestId(ByteString.copyFrom(id.hash().asBytes()));
   }
 }

@@ -7,15 +7,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Genesis;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.Tick;
+import org.halvern.ledger.wire.Turn;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.WithdrawalKey;
@@ -58,8 +61,21 @@ final class DirectLedger implements Ledger, AutoCloseable {
               .build();
     }
     log.add(command);
+    state.beginEntry(log.size());
     results.add(state.apply(command));
     return results.getLast();
+  }
+
+  /** For one request, which is made now. */
+  synchronized LedgerAdmin inNewTurn() {
+    Turn.Builder turn =
+        Turn.newBuilder()
+            .setSnapshot(
+                call(Command.newBuilder().setNewestSnapshot(Nothing.getDefaultInstance()))
+                    .getCut()
+                    .getSequence());
+    turn.getMarkBuilder().setEpoch(state.doubts().getEpoch()).setPosition(log.size());
+    return admin.under(new RequestKey(RequestKey.fresh().text(), Optional.of(turn.build())));
   }
 
   SiteLog site(String name) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Review;
+import org.halvern.model.Refusal;
 import org.halvern.model.SavedDefinition;
 import org.halvern.node.auth.Principal;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,17 @@ class SavedDefinitionsTest extends ThreeSites {
     assertThat(ledger.audit.read("", ReadAudit.newBuilder().setLimit(9).build()).getEntriesList())
         .map(AuditEntry::getSubject)
         .containsExactly("x-2@1", "x@3", "x@2", "x@1", "x@1");
+  }
+
+  @Test
+  void aPassingRefusalIsNotKeptForTheRetry() {
+    RequestKey key = RequestKey.fresh();
+    ledger.review(Review.newBuilder().setAfterRestart(true));
+    Refusals.assertRefused(Refusal.Kind.UNAVAILABLE, () -> save("x", "1", key));
+
+    ledger.review(Review.newBuilder().setWitnessed(true));
+
+    assertThat(save("x", "1", key)).hasToString("x@1");
   }
 
   @Test
@@ -73,7 +85,11 @@ class SavedDefinitionsTest extends ThreeSites {
   }
 
   private SavedDefinition.Id save(String name, String query) {
+    return save(name, query, RequestKey.fresh());
+  }
+
+  private SavedDefinition.Id save(String name, String query, RequestKey key) {
     var ada = new Principal("ada", List.of(), Optional.empty(), 1);
-    return definitions().save(name, query, ada, RequestKey.fresh());
+    return definitions().save(name, query, ada, key);
   }
 }

@@ -38,7 +38,7 @@ final class WithdrawnPatientsTest extends ThreeSites {
 
     c.report();
     assertThat(gone(ledger.newest())).containsExactly("a", "b", "c");
-    assertRefused(UNAVAILABLE, () -> ledger.admin.takeBallot("admin"));
+    assertRefused(UNAVAILABLE, () -> ballot());
     assertRefused(UNAVAILABLE, a::report);
 
     exchange(a);
@@ -115,7 +115,7 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   private void loseAnActAndThen(Order failed, Order later) {
-    WithdrawalsNow ballot = ledger.admin.takeBallot("admin");
+    WithdrawalsNow ballot = ballot();
     exchange(a, b, c);
     Path copy = ledger.copy();
     change(failed, ballot);
@@ -132,7 +132,7 @@ final class WithdrawnPatientsTest extends ThreeSites {
 
   @Test
   void aBallotIsVoidAfterARebuild() {
-    WithdrawalsNow ballot = ledger.admin.takeBallot("admin");
+    WithdrawalsNow ballot = ballot();
     exchange(a, b, c);
     ledger.rebuild(0, "a", "b", "c");
     Stream.of(a, b, c).forEach(SiteLog::report);
@@ -188,7 +188,7 @@ final class WithdrawnPatientsTest extends ThreeSites {
     act(Order.HIDE, a, b);
     String right = ledger.secret;
     ledger.secret = "another";
-    assertRefused(CONFLICT, () -> ledger.admin.takeBallot("admin"));
+    assertRefused(CONFLICT, () -> ballot());
     ledger.refound("a", "b", "c");
     ledger.rebuild(0, "a", "b", "c");
     c.report();
@@ -281,8 +281,7 @@ final class WithdrawnPatientsTest extends ThreeSites {
   void aSnapshotNamesTheListOfTheMomentAndSaysWhetherThatHidesOthers() {
     Snapshot before = ledger.newest();
     List<String> many = IntStream.range(0, 100_000).mapToObj(n -> "q" + n).toList();
-    ledger.admin.changeWithdrawals(
-        "admin", Withdrawals.keysOf(many), Order.HIDE, ledger.admin.takeBallot("admin"));
+    ledger.admin.changeWithdrawals("admin", Withdrawals.keysOf(many), Order.HIDE, ballot());
     Snapshot between = ledger.newest();
     act(Order.HIDE, a, b);
     Snapshot after = ledger.newest();
@@ -295,7 +294,7 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   private void act(Order order, SiteLog... told) {
-    WithdrawalsNow ballot = ledger.admin.takeBallot("admin");
+    WithdrawalsNow ballot = ballot();
     exchange(told);
     change(order, ballot);
     exchange(told);
@@ -335,5 +334,22 @@ final class WithdrawnPatientsTest extends ThreeSites {
 
   private Set<String> gone(Snapshot snapshot) {
     return found(snapshot).goneSites();
+  }
+
+  @Test
+  void aLateActGetsNoBallotOnceAnOpposedLaterOneHasItsOwn() {
+    byte[] leaver = Withdrawals.keysOf(List.of("leaver"));
+    for (Order order : Order.values()) {
+      LedgerAdmin late = ledger.inNewTurn();
+      LedgerAdmin unrelated = ledger.inNewTurn();
+      ledger.admin.takeBallot("admin", leaver, order == Order.UNDO ? Order.HIDE : Order.UNDO);
+
+      assertRefused(CONFLICT, () -> late.takeBallot("admin", leaver, order));
+      unrelated.takeBallot("admin", Withdrawals.keysOf(List.of("other")), order);
+    }
+  }
+
+  private WithdrawalsNow ballot() {
+    return ledger.admin.takeBallot("admin", new byte[0], Order.HIDE);
   }
 }

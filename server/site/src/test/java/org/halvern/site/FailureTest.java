@@ -280,7 +280,7 @@ class FailureTest {
     a.export().expect(200);
     cluster
         .at(LEDGER)
-        .send("POST", "/v1/admin/expire", "{\"olderThanSeconds\":0,\"force\":true}")
+        .sendInTurn("POST", "/v1/admin/expire", "{\"olderThanSeconds\":0,\"force\":true}")
         .expect(200);
     cluster.stop("a-1");
     cluster.start("a-1");

@@ -143,6 +143,12 @@ record NodeClient(HttpClient http, URI url, String token) {
     return send(method, path, json.getBytes(UTF_8), "Content-Type", Json.CONTENT_TYPE);
   }
 
+  /** An admin's act, in a new turn. */
+  Reply sendInTurn(String method, String path, String json) {
+    String turn = send("POST", HttpServer.TURNS_PATH, "").expect(200).json().path("turn").asText();
+    return send(method, path, json.getBytes(UTF_8), HttpServer.TURN_HEADER, turn);
+  }
+
   private Reply send(String method, String path, byte[] body, String header, String value) {
     HttpRequest request =
         HttpRequest.newBuilder(url.resolve(path))

@@ -44,7 +44,11 @@ class RestoredSiteTest {
     start(1);
     Path backup = backUp("a.zip");
     cluster.at("a-1").export().expect(200);
-    admin("expire", "{\"olderThanSeconds\": 0, \"force\": true}").expect(200);
+    String everything = "{\"olderThanSeconds\": 0, \"force\": true}";
+    cluster
+        .at(LEDGER)
+        .persistently(node -> node.sendInTurn("POST", "/v1/admin/expire", everything))
+        .expect(200);
     eventually(
         "the site logs the expiry", () -> cluster.site("a-1").contents().expiredBefore() > 0);
     // Its checkpoint must remember what is worth reporting.

@@ -256,7 +256,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: loadVocabulary
-      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}, {$ref: "#/components/parameters/RequiredTurn"}]
       summary: Replace the vocabulary with a file that `halvern vocabulary` makes.
       tags: [gateway]
       requestBody: {required: true, content: {application/vnd.halvern.vocabulary+gzip: {}}}
@@ -667,6 +667,18 @@ paths:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/turns:
+    post:
+      operationId: takeTurn
+      summary: Take a turn for one act, just before sending it.
+      tags: [gateway, ledger]
+      responses:
+        "200":
+          description: The value for the act's header Halvern-Turn.
+          content:
+            application/json:
+              schema: {type: object, required: [turn], properties: {turn: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/ledger:
     get:
       operationId: getLedger
@@ -740,7 +752,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Site"}]
     put:
       operationId: addSite
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Add a site whose replicas are in the configuration.
       tags: [ledger]
       responses:
@@ -750,7 +762,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Site"}]
     post:
       operationId: retireSite
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Take a site out for good.
       tags: [ledger]
       requestBody:
@@ -767,7 +779,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Site"}]
     post:
       operationId: acceptLoss
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Give up the writes that a site restored from an older backup has lost.
       tags: [ledger]
       responses:
@@ -777,7 +789,7 @@ paths:
     parameters: [{name: snapshot, in: path, required: true, schema: {type: string}}]
     put:
       operationId: pinSnapshot
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Keep a snapshot past its 7 days.
       tags: [ledger]
       requestBody:
@@ -792,7 +804,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: releaseSnapshot
-      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}, {$ref: "#/components/parameters/RequiredTurn"}]
       summary: Undo a pin.
       tags: [ledger]
       responses:
@@ -805,7 +817,7 @@ paths:
   /v1/admin/expire:
     post:
       operationId: expireSnapshots
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Expire old snapshots now.
       tags: [ledger]
       requestBody:
@@ -828,7 +840,7 @@ paths:
   /v1/admin/withdrawals:
     post:
       operationId: withdrawPatients
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Hide patients on every snapshot, erase them, or show them again. Most sites must be up.
       tags: [ledger]
       requestBody:
@@ -944,7 +956,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string, maxLength: 100}}]
     put:
       operationId: createToken
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/RequiredTurn"}]
       summary: Issue a token. Its maker sends the hash, never the token.
       tags: [ledger]
       requestBody:
@@ -968,7 +980,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: revokeToken
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Revoke a token. The answer comes once no node accepts it.
       tags: [ledger]
       responses:
@@ -1152,6 +1164,19 @@ components:
       in: header
       required: true
       description: New for each request, and the same for its retries, so that a late copy cannot undo a later act.
+      schema: {type: string, minLength: 1}
+    Turn:
+      name: Halvern-Turn
+      in: header
+      description: >-
+        From POST /v1/admin/turns, and the same for every retry. An undo and a forced expiry need it.
+        Without it, any other act counts from when it arrives.
+      schema: {type: string, minLength: 1}
+    RequiredTurn:
+      name: Halvern-Turn
+      in: header
+      required: true
+      description: From POST /v1/admin/turns, and the same for every retry. An act that would overrule a later one gets 409.
       schema: {type: string, minLength: 1}
     Site: {name: site, in: path, required: true, schema: {type: string}}
   responses:

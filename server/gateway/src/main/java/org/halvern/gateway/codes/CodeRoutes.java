@@ -206,7 +206,8 @@ public final class CodeRoutes {
           request,
           200,
           vocabularies.load(
-              RequestBody.open(request, VocabularyFile.MAX_BYTES), RequestKey.required(request)));
+              RequestBody.open(request, VocabularyFile.MAX_BYTES),
+              RequestKey.required(request).needingTurn()));
     } finally {
       loading.release();
     }

@@ -203,7 +203,9 @@ final class AdminRoutes {
   }
 
   private void release(Context request, Principal who) {
-    admin.under(RequestKey.required(request)).release(who.name(), request.pathParam("snapshot"));
+    admin
+        .under(RequestKey.required(request).needingTurn())
+        .release(who.name(), request.pathParam("snapshot"));
     Json.send(request, 200, Map.of("released", request.pathParam("snapshot")));
   }
 
@@ -222,17 +224,17 @@ final class AdminRoutes {
       }
       olderThan = Duration.ofSeconds(seconds.asLong());
     }
-    if (olderThan.compareTo(retention) < 0 && !body.path("force").booleanValue()) {
+    boolean isForced = olderThan.compareTo(retention) < 0;
+    if (isForced && !body.path("force").booleanValue()) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           ("researchers are promised that a snapshot lasts %d days; to expire younger ones all the"
                   + " same, give \"force\": true (--force)")
               .formatted(retention.toDays()));
     }
-    Json.send(
-        request,
-        200,
-        Map.of("expired", admin.under(RequestKey.of(request)).expire(who.name(), olderThan)));
+    RequestKey key = RequestKey.of(request);
+    LedgerAdmin once = admin.under(isForced ? key.needingTurn() : key);
+    Json.send(request, 200, Map.of("expired", once.expire(who.name(), olderThan)));
   }
 
   private static ObjectNode describe(Standing site) {

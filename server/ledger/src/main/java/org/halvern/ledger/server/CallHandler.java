@@ -12,6 +12,7 @@ import java.util.concurrent.TimeoutException;
 import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Result;
@@ -25,6 +26,7 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcServer;
+import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 
 /** Answers other nodes' commands. */
@@ -49,14 +51,15 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       LedgerMachine machine,
       Reviewer reviewer,
       WitnessQuorum witnesses,
-      CommandQueue own) {
+      CommandQueue own,
+      CommandQueue relayed) {
     this.witnesses = witnesses;
     this.reviewer = reviewer;
     this.node = node;
     this.replica = replica;
     this.machine = machine;
     this.own = own;
-    this.relayed = new CommandQueue(replica::propose);
+    this.relayed = relayed;
   }
 
   @Override
@@ -76,7 +79,8 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     if (LedgerState.readsImmutable(command)) {
       reply.setResult(read(command));
     } else {
-      CompletableFuture<CommandQueue.Committed> outcome = (leads ? own : relayed).submit(command);
+      CompletableFuture<CommandQueue.Committed> outcome =
+          (leads ? own : relayed).submit(withTurnChecked(command));
       try {
         CommandQueue.Committed committed =
             outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
@@ -104,6 +108,23 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     return command.hasFloor()
         ? command.toBuilder().setReplica(caller.role() == Role.SITE ? caller.name() : "").build()
         : command;
+  }
+
+  /** Only the log can tell a turn of this history from one of a history that was lost. */
+  private Command withTurnChecked(Command command) {
+    if (!command.getTurn().hasMark()) {
+      return command;
+    }
+    Seen mark = command.getTurn().getMark();
+    if (!holds(mark)) {
+      // This node may only be behind.
+      var _ = reviewer.commit(Command.newBuilder().setNote(Nothing.getDefaultInstance()));
+    }
+    return command.toBuilder().setTurn(command.getTurn().toBuilder().setLost(!holds(mark))).build();
+  }
+
+  private boolean holds(Seen mark) {
+    return replica.holds(new Mark(mark.getPosition(), mark.getHash()));
   }
 
   /** It is read each time, since a new bundle needs no restart. Older bundles lack it. */

@@ -5,12 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
-import org.halvern.model.Snapshot;
 import org.halvern.node.work.Batcher;
 import org.halvern.replication.Applied;
 import org.halvern.replication.Mark;
@@ -44,6 +42,7 @@ final class CommandQueue {
   record Committed(Result result, Mark mark) {}
 
   private final BiFunction<byte[], Duration, Applied> log;
+  private final EntryMaker entries;
   private final Batcher<Command, Committed> urgent =
       new Batcher<>(
           new Batcher.Limits(
@@ -53,7 +52,8 @@ final class CommandQueue {
       new Batcher<>(
           new Batcher.Limits(BULK_IN_FLIGHT, 1, 1, Duration.ZERO, MAX_QUEUED_BYTES), this::commit);
 
-  CommandQueue(BiFunction<byte[], Duration, Applied> log) {
+  CommandQueue(BiFunction<byte[], Duration, Applied> log, EntryMaker entries) {
+    this.entries = entries;
     this.log = log;
   }
 
@@ -79,14 +79,7 @@ final class CommandQueue {
   }
 
   private List<Committed> commit(List<Command> commands) {
-    Batch entry =
-        Batch.newBuilder()
-            .setFormat(LedgerMachine.BATCH_FORMAT)
-            .setRules(Snapshot.CURRENT_RULES)
-            .setDay(LedgerDay.of(commands, System.currentTimeMillis()))
-            .addAllCommands(commands)
-            .build();
-    Applied applied = log.apply(entry.toByteArray(), PROPOSE_TIMEOUT);
+    Applied applied = log.apply(entries.of(commands).toByteArray(), PROPOSE_TIMEOUT);
     try {
       return Results.parseFrom(applied.result()).getResultsList().stream()
           .map(result -> new Committed(result, applied.mark()))

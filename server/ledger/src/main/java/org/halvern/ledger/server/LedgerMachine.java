@@ -57,6 +57,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   private volatile @Nullable HashFunction sealer;
   private volatile long ageMillis;
   private volatile int epoch;
+  private volatile int lastDay;
   private volatile Roster roster = Roster.getDefaultInstance();
 
   private volatile StoreCheck check = new StoreCheck();
@@ -98,9 +99,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     lock.lock();
     try {
       open().upgradeTo(batch.getFormat());
+      open().beginEntry(entry.position());
       open().adoptRules(batch.getRules());
       for (Command command : batch.getCommandsList()) {
-        open().adoptDay(batch.getDay());
+        open().adoptDate(batch);
         results.addResults(open().apply(command));
         if (command.hasGenesis()
             || command.hasTick()
@@ -111,6 +113,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
           publish(open());
         }
       }
+      lastDay = open().lastDay();
     } finally {
       lock.unlock();
     }
@@ -248,6 +251,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     }
   }
 
+  int lastDay() {
+    return lastDay;
+  }
+
   int epoch() {
     return epoch;
   }
@@ -320,6 +327,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     ageMillis = current.ageMillis();
     epoch = current.doubts().getEpoch();
     roster = current.roster();
+    lastDay = current.lastDay();
     // The keys are swapped so that a seal is never also the check of a snapshot id.
     sealer = current.genesis().map(g -> Hashing.sipHash24(g.getKey1(), g.getKey0())).orElse(null);
   }

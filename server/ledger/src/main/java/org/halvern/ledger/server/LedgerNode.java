@@ -4,9 +4,11 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import org.halvern.ledger.AuditRoutes;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.NodeContext;
 import org.halvern.node.Probe;
@@ -46,7 +48,21 @@ public final class LedgerNode {
     SiteWitness witness = new SiteWitness(node, machine, continuity);
     Replica replica = Replicas.create(node, machine, witness, space);
     machine.onDamage(replica::reportDamage);
-    CommandQueue commands = new CommandQueue(replica::propose);
+    NetworkClock clock =
+        new NetworkClock(
+            node.self(),
+            InstantSource.system(),
+            () -> node.cluster().nodes(),
+            other ->
+                node.rpcClient()
+                    .callDirect(
+                        other,
+                        LedgerMethods.READ_CLOCK,
+                        Nothing.getDefaultInstance(),
+                        NetworkClock.TIMEOUT));
+    EntryMaker entries = new EntryMaker(replica::hasSwitched, machine::lastDay, clock::now);
+    CommandQueue commands = new CommandQueue(replica::propose, entries);
+    CommandQueue relayed = new CommandQueue(replica::propose, entries);
     LedgerClient client = new LedgerClient(node);
     continuity.watch(replica);
     client.testify(
@@ -56,7 +72,7 @@ public final class LedgerNode {
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.CALL,
-            new CallHandler(node, replica, machine, reviewer, witnesses, commands));
+            new CallHandler(node, replica, machine, reviewer, witnesses, commands, relayed));
 
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     new WithdrawalRoutes(node, machine, client.admin(), witnesses).addTo(node.http());
@@ -67,7 +83,7 @@ public final class LedgerNode {
     Probe probe =
         new Probe(limit -> Probe.fromLedger(client.snapshots().peek(limit.left()), limit));
 
-    node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, probe)::get);
+    node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, probe, clock)::get);
     Gauge.builder("halvern.ledger.position", () -> replica.applied().position())
         .register(node.metrics());
     LogScrubber scrubber = new LogScrubber(replica, machine, reviewer, timing.tick());

@@ -15,7 +15,12 @@ import org.halvern.replication.Replica;
 
 /** What a ledger node tells its operator. */
 record LedgerStatus(
-    Replica replica, LedgerMachine machine, Reviewer reviewer, SiteWitness witness, Probe probe) {
+    Replica replica,
+    LedgerMachine machine,
+    Reviewer reviewer,
+    SiteWitness witness,
+    Probe probe,
+    NetworkClock clock) {
   private static final String REBUILD = "run \"halvern rebuild-ledger\", which loses no event";
 
   NodeStatus get() {
@@ -38,6 +43,7 @@ record LedgerStatus(
     }
     if (member.leader() && ready) {
       describe(machine.doubts(), problems, details);
+      clock.problem().ifPresent(problems::add);
       if (machine.doubtsWithdrawals()) {
         problems.add(
             new Problem(

@@ -67,7 +67,7 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
                 number(body, "requestsPerMinute", Principal.DEFAULT_REQUESTS_PER_MINUTE))
             .setQueriesPerDay(number(body, "queriesPerDay", 0))
             .build();
-    admin.under(RequestKey.of(request)).createToken(who.name(), token);
+    admin.under(RequestKey.of(request).needingTurn()).createToken(who.name(), token);
     Json.send(request, 200, describe(token));
   }
 

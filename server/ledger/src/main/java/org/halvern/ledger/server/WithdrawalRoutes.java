@@ -53,14 +53,12 @@ record WithdrawalRoutes(
     Order order = orderIn(body);
     List<String> patients = patientsIn(body.path("patients"));
     byte[] keys = Withdrawals.keysOf(patients);
-    LedgerAdmin once =
-        admin.under(
-            new RequestKey(
-                RequestKey.of(request).text() + order + Hashing.sha256().hashBytes(keys)));
+    RequestKey sent = RequestKey.of(request);
+    var key = new RequestKey(sent.text() + order + Hashing.sha256().hashBytes(keys), sent.turn());
+    LedgerAdmin once = admin.under(order == Order.UNDO ? key.needingTurn() : key);
 
-    // The ledger would remember its refusal, and give it to every retry.
     var _ = sureList();
-    WithdrawalsNow ballot = once.takeBallot(who.name());
+    WithdrawalsNow ballot = once.takeBallot(who.name(), keys, order);
     spread(ballot, "most sites must be up to keep a withdrawal; repeat this once they are");
     once.changeWithdrawals(who.name(), keys, order, ballot);
     WithdrawalsNow now =

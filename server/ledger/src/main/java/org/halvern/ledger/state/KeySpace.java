@@ -23,6 +23,8 @@ enum KeySpace {
   BLANKINGS('e'),
   /** First to last sequence of snapshots that were made from a state with entries missing. */
   VOID_SNAPSHOTS('x'),
+  /** The sequence that was newest when the date went back, to the day that it went back to. */
+  FALLS_OF_THE_DATE('y'),
   /** Sequence to {@code Cut}. */
   SNAPSHOTS('n'),
   /** Sequence to {@code StoredPin}. */
@@ -31,6 +33,8 @@ enum KeySpace {
   AGES('a'),
   /** Period, then request id, to the {@code Result} that it got. */
   REQUESTS('q'),
+  /** The subject of an admin's act to its {@code StoredAct}. */
+  ACTS('j'),
   /** Blob id, then index, to the chunk's bytes. */
   CHUNKS('k'),
   /** Blob id to its number of chunks, once all are stored. */

@@ -28,6 +28,8 @@ public final class LedgerDigest {
               SNAPSHOTS,
               VOID_SNAPSHOTS,
               PINS,
+              ACTS,
+              FALLS_OF_THE_DATE,
               BLOBS,
               VOCABULARIES,
               TOKENS,

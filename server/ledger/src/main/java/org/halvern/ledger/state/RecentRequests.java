@@ -2,8 +2,10 @@ package org.halvern.ledger.state;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Result;
+import org.halvern.model.ErrorCode;
 
 /**
  * Gives a repeated request its first result. Results are kept for one to two days of the ledger's
@@ -14,8 +16,13 @@ final class RecentRequests {
   private static final byte[] PERIOD = KeySpace.HEAD.key("request period");
 
   private final Store store;
+  private final BooleanSupplier keepsPassingRefusals;
 
-  RecentRequests(Store store) {
+  /**
+   * @param keepsPassingRefusals true for the entries of releases up to 0.4.0
+   */
+  RecentRequests(Store store, BooleanSupplier keepsPassingRefusals) {
+    this.keepsPassingRefusals = keepsPassingRefusals;
     this.store = store;
   }
 
@@ -27,13 +34,21 @@ final class RecentRequests {
     }
     for (long p = period - 1; p <= period; p++) {
       Result earlier = store.get(key(p, requestId), Result.parser());
-      if (earlier != null) {
+      if (earlier != null && isFinal(earlier)) {
         return earlier;
       }
     }
     Result result = action.get();
-    store.put(key(period, requestId), result);
+    if (isFinal(result)) {
+      store.put(key(period, requestId), result);
+    }
     return result;
+  }
+
+  private boolean isFinal(Result result) {
+    return !result.hasRefused()
+        || keepsPassingRefusals.getAsBoolean()
+        || ErrorCode.valueOf(result.getRefused().getKind()).retry() == ErrorCode.Retry.NEVER;
   }
 
   private static byte[] key(long period, ByteString requestId) {

@@ -47,14 +47,16 @@ final class SnapshotRetention {
     long heldFrom = store.getLong(HELD_FROM);
     boolean held = heldFrom > 0 && age - heldFrom < tick.getRetentionMillis();
     if (!held && overdueMillis >= Math.min(STEP_MILLIS, tick.getRetentionMillis())) {
-      expire(tick.getRetentionMillis());
+      expire(tick.getRetentionMillis(), chain.newestSequence());
     }
   }
 
   /**
    * Expires the snapshots that stopped being the newest at least this long ago, and counts them.
+   *
+   * @param firstSpared the sequence from which snapshots stay, however old
    */
-  long expire(long olderThanMillis) {
+  long expire(long olderThanMillis, long firstSpared) {
     long limit = ageMillis() - olderThanMillis;
     long[] newestThen = {olderThanMillis == 0 ? chain.newestSequence() : 0};
     if (limit > store.getLong(OLDEST_AGE)) {
@@ -68,9 +70,10 @@ final class SnapshotRetention {
       store.deleteRange(KeySpace.AGES.start(), KeySpace.AGES.key(limit + 1));
       store.putLong(OLDEST_AGE, limit);
     }
-    long expired = chain.expireBefore(newestThen[0]);
+    long firstKept = Math.min(newestThen[0], firstSpared);
+    long expired = chain.expireBefore(firstKept);
     if (expired > 0) {
-      store.reclaim(KeySpace.SNAPSHOTS.start(), KeySpace.SNAPSHOTS.key(newestThen[0]));
+      store.reclaim(KeySpace.SNAPSHOTS.start(), KeySpace.SNAPSHOTS.key(firstKept));
     }
     return expired;
   }

@@ -71,6 +71,10 @@ public final class LedgerMethods {
   public static final RpcMethod<Point, Holdings> HOLDINGS =
       RpcMethod.unary("ledger.v6/Holdings", Point.parser(), Holdings.parser(), Role.LEDGER);
 
+  /** Served by every node. */
+  public static final RpcMethod<Nothing, ClockReading> READ_CLOCK =
+      RpcMethod.unary("clock.v1/Read", Nothing.parser(), ClockReading.parser(), Role.LEDGER);
+
   public static final Comparator<Seen> SEEN_ORDER =
       Comparator.comparingInt(Seen::getEpoch).thenComparingLong(Seen::getPosition);
 

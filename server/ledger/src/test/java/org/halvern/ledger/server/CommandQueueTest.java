@@ -36,7 +36,9 @@ class CommandQueueTest {
 
   private final BlockingQueue<Batch> proposed = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> commits = new CompletableFuture<>();
-  private final CommandQueue commands = new CommandQueue((entry, _) -> commit(entry));
+  private final CommandQueue commands =
+      new CommandQueue(
+          (entry, _) -> commit(entry), new EntryMaker(() -> true, () -> 0, (_, _) -> 0));
 
   @AfterEach
   void letEverythingCommit() {

@@ -35,6 +35,7 @@ import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
+import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.replication.Replicas;
 import org.halvern.replication.Seating;
@@ -176,10 +177,45 @@ public final class LedgerCluster implements AutoCloseable {
 
   HttpResponse<String> httpAs(
       String token, String node, String method, String path, String body, RequestKey key) {
+    boolean isAct = !method.equals("GET") && !path.startsWith("/v1/admin/rebuild");
+    if (!isAct) {
+      return send(token, node, method, path, body, RequestKey.HEADER, key.text());
+    }
+    var turn = send(token, node, "POST", HttpServer.TURNS_PATH, "", RequestKey.HEADER, "turn");
+    return turn.statusCode() != 200
+        ? turn
+        : send(
+            token,
+            node,
+            method,
+            path,
+            body,
+            RequestKey.HEADER,
+            key.text(),
+            HttpServer.TURN_HEADER,
+            field(turn, "turn"));
+  }
+
+  /** An admin's request with just these headers, as names and values in turn. */
+  HttpResponse<String> httpWith(
+      String node, String method, String path, String body, String... headers) throws IOException {
+    return send(shared.readAdminToken(), node, method, path, body, headers);
+  }
+
+  static String field(HttpResponse<String> reply, String name) {
+    try {
+      return Json.MAPPER.readTree(reply.body()).required(name).asText();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private HttpResponse<String> send(
+      String token, String node, String method, String path, String body, String... headers) {
     HttpRequest request =
         HttpRequest.newBuilder(config.url(config.node(node).orElseThrow()).resolve(path))
             .header("Authorization", "Bearer " + token)
-            .header(RequestKey.HEADER, key.text())
+            .headers(headers)
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();

@@ -8,8 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.halvern.ledger.wire.AuditEntry;
+import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Cut;
@@ -48,7 +47,8 @@ class SnapshotRulesTest {
   }
 
   @Test
-  void aNewDayMakesANewSnapshotAndTheDateNeverFalls(@TempDir Path folder) throws IOException {
+  void inEntriesOfTheLastReleaseANewDayMakesANewSnapshotAndTheDateNeverFalls(@TempDir Path folder)
+      throws IOException {
     try (LedgerMachine machine = new LedgerMachine(folder.resolve("scratch"))) {
       machine.restore(Files.createDirectory(folder.resolve("empty")), Mark.START);
       apply(machine, 0, Command.newBuilder().setGenesis(Genesis.newBuilder().addSites("a")));
@@ -64,24 +64,10 @@ class SnapshotRulesTest {
     }
   }
 
-  @Test
-  void oneWrongClockDoesNotMoveTheDateOn() {
-    long right = TimeUnit.DAYS.toMillis(100);
-    long wrong = TimeUnit.DAYS.toMillis(9000);
-
-    assertThat(LedgerDay.of(List.of(askedAt(right)), wrong)).isEqualTo(100);
-    assertThat(LedgerDay.of(List.of(askedAt(wrong), askedAt(0)), right)).isEqualTo(100);
-    assertThat(LedgerDay.of(List.of(NEWEST.build()), wrong)).isZero();
-  }
-
-  private static Command askedAt(long millis) {
-    return Command.newBuilder().addAudit(AuditEntry.newBuilder().setTimeMillis(millis)).build();
-  }
-
   private Cut apply(LedgerMachine machine, int rules, Command.Builder command) throws IOException {
     Batch batch =
         Batch.newBuilder()
-            .setFormat(LedgerMachine.BATCH_FORMAT)
+            .setFormat(LedgerState.FORMAT_BEFORE_SWITCH)
             .setRules(rules)
             .setDay(day)
             .addCommands(command)

@@ -57,6 +57,12 @@ public final class HttpServer implements AutoCloseable {
   /** Random, and the same in every copy of a request. */
   public static final String KEY_HEADER = "Idempotency-Key";
 
+  /** On an admin's act: when it was made, so that a late copy cannot overrule a later act. */
+  public static final String TURN_HEADER = "Halvern-Turn";
+
+  /** Where gateways and ledger nodes give turns out. */
+  public static final String TURNS_PATH = "/v1/admin/turns";
+
   /** On {@code /health} that was given a key: whether a request with it is being served. */
   public static final String WORKING_HEADER = "Halvern-Working";
 

@@ -18,6 +18,10 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.HttpReply;
 import org.halvern.client.QueryRequest;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.halvern.model.Event;
 import org.halvern.node.auth.Authenticator;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +115,26 @@ class SecurityTest {
     assertThat(told.has("certainMembers")).isFalse();
     Run asAdmin = CLUSTER.run("query", "--json", "--members", "\"W\"").expect(ExitCode.INCOMPLETE);
     assertThat(asAdmin.json().path("certainMembers")).hasSize(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gateway-1, halvern_gateway_site_calls", "a-1, halvern_site_query_"})
+  void onlyATokenThatSeesExactCountsReadsTheWorkOfQueries(String node, String work)
+      throws Exception {
+    CLUSTER.run("query", "\"RARE:a\" THEN \"X\"").succeeded();
+
+    assertThat(metrics(token("exact-" + node, "members,status"), node)).contains(work);
+    assertThat(metrics(token("blurred-" + node, "counts,status"), node))
+        .contains("halvern_ready", "halvern_http_requests_seconds_bucket")
+        .doesNotContain(work, "halvern_gateway_parts", "halvern_gateway_query_memory");
+  }
+
+  private static String metrics(String token, String node) throws Exception {
+    var address = CLUSTER.config().url(CLUSTER.node(node)).resolve("/metrics");
+    try (var http = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(address).header("Authorization", "Bearer " + token);
+      return http.send(request.build(), BodyHandlers.ofString()).body();
+    }
   }
 
   @Test

@@ -50,7 +50,7 @@ final class StatusRoutes {
     http.openRoute(HandlerType.GET, "/ready", this::ready);
     http.get("/v1/status", Permission.STATUS, (request, _) -> Json.send(request, 200, describe()));
     http.get("/v1/token", Permission.IDENTITY, StatusRoutes::describeToken);
-    http.get("/metrics", Permission.STATUS, (request, _) -> scrape(request));
+    http.get("/metrics", Permission.STATUS, this::scrape);
   }
 
   private static void describeToken(Context request, Principal holder) {
@@ -115,7 +115,7 @@ final class StatusRoutes {
     return problems;
   }
 
-  private void scrape(Context request) {
+  private void scrape(Context request, Principal holder) {
     // The JVM's gauges load the management classes, which a node that nobody scrapes can skip.
     if (!scrapedBefore.getAndSet(true)) {
       new JvmMemoryMetrics().bindTo(metrics);
@@ -132,6 +132,7 @@ final class StatusRoutes {
                           () -> tls.expires().getEpochSecond())
                       .register(metrics));
     }
-    request.contentType("text/plain; version=0.0.4; charset=utf-8").result(metrics.scrape());
+    String all = metrics.scrape();
+    request.contentType("text/plain; version=0.0.4; charset=utf-8").result(holder.may(Permission.MEMBERS) ? all : HealthMetrics.in(all));
   }
 }

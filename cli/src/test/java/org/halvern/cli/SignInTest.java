@@ -75,7 +75,9 @@ class SignInTest extends WorkbenchFixture {
     Browser.eventually(
         () ->
             assertThat(browser.driver.getCurrentUrl())
-                .contains("/endsession?", "id_token_hint=ey"));
+                .contains("/endsession?", "client_id=workbench"));
+    // This issuer gives its ID tokens the audience and the groups too.
+    assertThat(browser.driver.getCurrentUrl()).doesNotContain("id_token_hint");
   }
 
   @Test

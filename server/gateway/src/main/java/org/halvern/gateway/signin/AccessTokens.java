@@ -11,6 +11,8 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.google.common.base.Ascii;
+import com.nimbusds.jwt.JWT;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.List;
@@ -56,8 +58,24 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
       throw invalid("it has expired");
     } else if (claims.getSubject() == null || !Principal.isPerson(name(claims))) {
       throw invalid("its subject is not 1 to 255 ASCII characters");
+    } else if (Stream.of("typ", "token_use")
+        .anyMatch(claim -> claims.getClaim(claim) instanceof String use && Ascii.equalsIgnoreCase(use, "id"))) {
+      throw invalid("it is an ID token, and no access token");
     }
     return claims;
+  }
+
+  /**
+   * Whether its audience alone keeps a token out. An issuer need not mark its ID tokens, so nothing
+   * else is sure to.
+   */
+  boolean isForOthers(JWT token) {
+    try {
+      JWTClaimsSet claims = token.getJWTClaimsSet();
+      return claims != null && !claims.getAudience().contains(config.audience());
+    } catch (ParseException unreadable) {
+      return false;
+    }
   }
 
   /** Refuses with 403 if none of their groups has a role. */

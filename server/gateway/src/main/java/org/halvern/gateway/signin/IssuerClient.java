@@ -22,6 +22,7 @@ import com.nimbusds.openid.connect.sdk.LogoutRequest;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
+import com.nimbusds.jwt.JWT;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
@@ -92,13 +93,13 @@ final class IssuerClient {
   }
 
   /** Where a browser ends the issuer's own session, if the issuer has such a place. */
-  Optional<URI> signOutAddress(String clientId, OIDCTokens given) {
+  Optional<URI> signOutAddress(String clientId, Optional<JWT> hint) {
     return endpoints()
         .signOut
         .map(
             address ->
                 new LogoutRequest(
-                        address, given.getIDToken(), null, new ClientID(clientId), null, null, null)
+                        address, hint.orElse(null), null, new ClientID(clientId), null, null, null)
                     .toURI());
   }
 

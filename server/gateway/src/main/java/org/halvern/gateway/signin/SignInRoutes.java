@@ -19,6 +19,7 @@ import com.nimbusds.openid.connect.sdk.Prompt;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import com.nimbusds.jwt.JWT;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -98,9 +99,11 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
     if (!holder.shownName().isEmpty()) {
       reply.put("shownName", holder.shownName());
     }
+    // The address stays in the browser's history, so it must hold nothing that a gateway accepts.
+    Optional<JWT> hint = Optional.ofNullable(given.getIDToken()).filter(tokens::isForOthers);
     tokens
         .issuer()
-        .signOutAddress(tokens.config().clientId(), given)
+        .signOutAddress(tokens.config().clientId(), hint)
         .ifPresent(address -> reply.put("signOutUrl", address.toString()));
     sendSecret(request, reply);
   }

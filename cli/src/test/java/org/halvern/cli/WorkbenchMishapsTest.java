@@ -142,6 +142,30 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
   }
 
   @Test
+  void aWholeAnswerFromAnotherSnapshotDoesNotReplaceAnEarlyCount() throws IOException {
+    load("a", rows(3, "FED:1,2024-01-01,,"));
+    browser.intercept("/v1/queries", "late");
+    browser.run("\"FED:1\"");
+    browser.sees(".complete", "Its tables follow");
+    String early = browser.text(".count, .snapshot code");
+
+    load("b", rows(7, "FED:1,2024-01-02,,"));
+    // So the page moves on when its gateway dies: it sends the same request again.
+    browser.driver.executeScript(
+        """
+        window.whole = realFetch("/v1/queries", {
+          method: "POST",
+          headers: { Authorization: `Bearer ${sessionStorage["halvern.token"]}` },
+          body: sent.find((body) => body.includes("runId")),
+        });
+        """);
+    browser.release();
+
+    browser.sees(".attrition", "Left");
+    assertThat(browser.text(".count, .snapshot code")).isEqualTo(early).startsWith("3\n");
+  }
+
+  @Test
   void cancellingKeepsACountThatHasCome() {
     browser.intercept("/v1/queries", "late");
     browser.run(BLEEDS);

@@ -99,10 +99,14 @@ export class Runner {
       this.#present(question, count);
       if (!waited) this.#bringIntoView();
     };
-    const attempt = () => {
+    /** @returns {Promise<Answer>} */
+    const attempt = async () => {
       const snapshot = this.#count?.snapshot.id ?? question.snapshot;
       const request = { ...question, ...tables, snapshot, timeoutMs: timeoutMs() };
-      return ask(request, signal, this.#count ? undefined : onCount);
+      const answer = await ask(request, signal, this.#count ? undefined : onCount);
+      // A gateway that stood in for another has taken a snapshot of its own, but a count is final.
+      const isOfAnother = !snapshot && this.#count && this.#count.snapshot.id !== answer.snapshot.id;
+      return isOfAnother ? attempt() : answer;
     };
     const cancelled = () => this.#show(element("p", "idle", "Cancelled."));
     this.#show(element("p", "idle busy", "Asking the sites…"), undefined, cancelled);

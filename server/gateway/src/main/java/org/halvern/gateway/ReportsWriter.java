@@ -2,8 +2,7 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -31,7 +30,7 @@ record ReportsWriter(QueryResult answer, Disclosure disclosure, JsonGenerator js
   void write() throws IOException {
     var tallies = new Tallies(answer);
     List<CohortReport> reports = answer.query().query().reports();
-    Map<Integer, SortedMap<Integer, Leavers>> leavers = leaversByReportAndDay();
+    Map<Integer, List<Cell>> curves = answer.findings().cells().stream().filter(Cell::isOfCurve).collect(Collectors.groupingBy(Cell::report));
     json.writeArrayFieldStart("reports");
     for (int report = 0; report < reports.size(); report++) {
       json.writeStartObject();
@@ -43,7 +42,7 @@ record ReportsWriter(QueryResult answer, Disclosure disclosure, JsonGenerator js
             "events", disclosure.count(tallies.reported(Cell.Table.OUTCOMES, report)));
         // Each step of a curve, and each change of the person-years, can be one patient.
         if (!disclosure.blurs()) {
-          curve(members.count(), leavers.getOrDefault(report, Collections.emptySortedMap()));
+          curve(members.count(), leaversByDay(curves.getOrDefault(report, List.of())));
         }
       } else {
         json.writeObjectField("count", disclosure.count(members));
@@ -53,18 +52,13 @@ record ReportsWriter(QueryResult answer, Disclosure disclosure, JsonGenerator js
     json.writeEndArray();
   }
 
-  private Map<Integer, SortedMap<Integer, Leavers>> leaversByReportAndDay() {
-    Map<Integer, SortedMap<Integer, Leavers>> leavers = new HashMap<>();
-    for (Cell cell : answer.findings().cells()) {
+  private static SortedMap<Integer, Leavers> leaversByDay(List<Cell> cells) {
+    SortedMap<Integer, Leavers> leavers = new TreeMap<>();
+    for (Cell cell : cells) {
       boolean hadOutcome = cell.table() == Cell.Table.OUTCOMES_BY_DAY;
-      if (hadOutcome || cell.table() == Cell.Table.CENSORED_BY_DAY) {
-        Leavers day =
-            leavers
-                .computeIfAbsent(cell.report(), _ -> new TreeMap<>())
-                .computeIfAbsent(cell.day(), _ -> new Leavers());
-        day.events += hadOutcome ? cell.count() : 0;
-        day.censored += hadOutcome ? 0 : cell.count();
-      }
+      Leavers day = leavers.computeIfAbsent(cell.day(), _ -> new Leavers());
+      day.events += hadOutcome ? cell.count() : 0;
+      day.censored += hadOutcome ? 0 : cell.count();
     }
     return leavers;
   }

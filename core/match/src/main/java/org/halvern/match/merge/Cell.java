@@ -2,7 +2,7 @@ package org.halvern.match.merge;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.query.CohortReport;
@@ -22,6 +22,12 @@ public record Cell(Table table, int label, long count, double sum, long fingerpr
 
   /** The band of all from this age up. */
   public static final int OLDEST = 90;
+
+  /** The cell, and its share of the maps and lists in which it is counted, summed and written. */
+  static final int HEAP_BYTES = 128;
+
+  static final Comparator<Cell> ORDER =
+      Comparator.comparing(Cell::table).thenComparingInt(Cell::label);
 
   /** What a label means. */
   public enum Table {
@@ -66,10 +72,20 @@ public record Cell(Table table, int label, long count, double sum, long fingerpr
 
   /** One cell for each table and label, in their order. */
   static List<Cell> sum(Stream<Cell> cells) {
-    TreeMap<Cell, Cell> sums =
-        new TreeMap<>(Comparator.comparing(Cell::table).thenComparingInt(Cell::label));
-    cells.forEach(cell -> sums.merge(cell, cell, Cell::plus));
-    return List.copyOf(sums.values());
+    List<Cell> sums = new ArrayList<>();
+    cells
+        .sorted(ORDER)
+        .forEachOrdered(
+            cell -> {
+              boolean repeats = !sums.isEmpty() && ORDER.compare(sums.getLast(), cell) == 0;
+              sums.add(repeats ? sums.removeLast().plus(cell) : cell);
+            });
+    return List.copyOf(sums);
+  }
+
+  /** Whether it is a day of a curve. The other tables have a few thousand labels at most. */
+  public boolean isOfCurve() {
+    return table == Table.OUTCOMES_BY_DAY || table == Table.CENSORED_BY_DAY;
   }
 
   private Cell plus(Cell other) {

@@ -47,6 +47,7 @@ final class RangeReports {
   private final long[] datings;
   private final long[] fingerprints;
   private final Tables tables = new Tables();
+  private final Curves curves;
 
   /**
    * @param names by patient
@@ -56,7 +57,9 @@ final class RangeReports {
       Presence presence,
       long[] members,
       Indexes indexes,
-      IntFunction<byte[]> names) {
+      IntFunction<byte[]> names,
+      Curves curves) {
+    this.curves = curves;
     this.plan = plan;
     this.members = members;
     reporting = Objects.requireNonNull(plan.plan.extras().reporting());
@@ -176,11 +179,7 @@ final class RangeReports {
     // A blurred answer has no curve.
     if (!plan.plan.fingerprints()) {
       int days = (int) ((Math.min(outcome, last) - starts[place]) / Times.SECONDS_PER_DAY);
-      tables.add(
-          outcome <= last ? Cell.Table.OUTCOMES_BY_DAY : Cell.Table.CENSORED_BY_DAY,
-          Cell.labelOf(report, days),
-          0,
-          0);
+      curves.of(report).add(days, outcome <= last);
     }
   }
 

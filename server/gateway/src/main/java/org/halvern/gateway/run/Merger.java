@@ -112,7 +112,7 @@ public final class Merger {
   /**
    * Cancelling the future stops the work, here and at the sites.
    *
-   * @param keep charges the members, which outlive the merge
+   * @param keep charges the members and curves, which outlive the merge
    */
   CompletableFuture<Findings> start(
       Setting setting, Assignment assignment, Consumer<Progress> progress, LongConsumer keep) {

@@ -68,7 +68,7 @@ public record PartSender(NodeContext node, Merger merger, MemoryBudget budget) {
                   RecordCodec.decode(Slices.of(ByteString.copyFrom(pieces)), Findings.class);
               pieces.clear();
               memory.close();
-              keep.accept(found.memberBytes());
+              keep.accept(found.heapBytes());
               return found;
             });
     var _ =

@@ -49,3 +49,14 @@ Each run had 11 nodes on one shared machine, and upgraded them with the new rele
 Under faults, old replicas had to copy a new sibling's checkpoint twice in seed 1. Each said that it could not read that format, and served again once it was upgraded. Until then its site had one replica fewer, so a site should be mixed for minutes and not for days.
 
 New features wait for the last hospital. A site of one replica is missing while it restarts. Going back to the old release was not tried.
+
+## The switch as 0.5.0 built it
+
+The sketch kept the switch in memory. A group that restarted with one node down would then have gone back to the old formats, and so to the old bugs, for as long as that node stayed away.
+
+| Where to keep it | Verdict |
+| --- | --- |
+| A file in each replica's folder | An emptied replica of five would not learn it while another was down. That needed a new field in the survey, and one more file to get right on a failing disk. |
+| The format number of the group's own entries and checkpoints | Chosen. It travels with catch-up and backups, needs no new field, and makes 0.4.0 refuse the whole history. |
+
+A group that only 0.5.0 founds has switched from the start, even if one of its nodes has never run.

@@ -2,11 +2,11 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.gateway.privacy.Tally;
 import org.halvern.match.merge.Cell;
@@ -30,7 +30,10 @@ record ReportsWriter(QueryResult answer, Disclosure disclosure, JsonGenerator js
   void write() throws IOException {
     var tallies = new Tallies(answer);
     List<CohortReport> reports = answer.query().query().reports();
-    Map<Integer, List<Cell>> curves = answer.findings().cells().stream().filter(Cell::isOfCurve).collect(Collectors.groupingBy(Cell::report));
+    Map<Integer, List<Cell>> curves =
+        answer.findings().cells().stream()
+            .filter(Cell::isOfCurve)
+            .collect(Collectors.groupingBy(Cell::report));
     json.writeArrayFieldStart("reports");
     for (int report = 0; report < reports.size(); report++) {
       json.writeStartObject();

@@ -7,9 +7,11 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.halvern.gateway.flow.Jam;
+import org.halvern.ledger.Snapshots;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.http.TokenCheck;
 import org.halvern.node.work.MemoryBudget;
@@ -81,16 +83,57 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
         next = Deadline.after(pause);
       }
     }
-    checkTokenIfLate(answer, request, token, startNanos);
+    return madeFinal(answer, request, asker, memory, token, startNanos, abandoned);
+  }
+
+  /**
+   * The last step before any answer's first byte. While it waited or ran, its token may have been
+   * revoked, and patients may have withdrawn.
+   */
+  QueryResult madeFinal(
+      QueryResult answer,
+      QueryBody request,
+      Asker asker,
+      MemoryBudget.Account memory,
+      TokenCheck token,
+      long startNanos,
+      BooleanSupplier abandoned)
+      throws InterruptedException {
+    boolean hasWaited = answer.canBeFinished() && request.siteWait().isPositive();
+    if (!hasWaited && System.nanoTime() - startNanos <= LONG_REQUEST.toNanos()) {
+      return answer;
+    }
+    long waitEndNanos = startNanos + request.siteWait().toNanos();
+    Deadline due = new Deadline(waitEndNanos + request.timeout().toNanos());
+    while (!stillHolds(answer, token, due)) {
+      if (due.passed()) {
+        throw new Refusal(
+            ErrorCode.UNAVAILABLE, "the withdrawals changed while the query ran; ask again");
+      }
+      long oldBytes = answer.findings().heapBytes();
+      long againNanos = Math.min(System.nanoTime(), waitEndNanos);
+      answer = coordinator.answerAgain(answer, request, asker, memory, againNanos, abandoned);
+      memory.shrinkTo(memory.heldBytes() - oldBytes);
+    }
     return answer;
   }
 
-  static void checkTokenIfLate(
-      QueryResult answer, QueryBody request, TokenCheck token, long startNanos) {
-    if (System.nanoTime() - startNanos > LONG_REQUEST.toNanos()) {
-      long allowed = request.siteWait().plus(request.timeout()).toNanos();
-      checkBeforeSending(answer, token, new Deadline(startNanos + allowed));
+  /** Without the ledger not even bounds are known to hold, so it refuses. */
+  private boolean stillHolds(QueryResult answer, TokenCheck token, Deadline due) {
+    Deadline check = Deadline.after(Comparators.max(due.left(), LEAST_FOR_A_CHECK));
+    String id = answer.snapshot().id();
+    try {
+      token.repeat(check);
+      return whoIsHidden(find(id, check).snapshot()) == whoIsHidden(answer.snapshot());
+    } catch (Refusal refusal) {
+      throw refusal.code().retry() == ErrorCode.Retry.NEVER
+          ? refusal
+          : new Refusal(refusal.code(), refusal.getMessage() + "; ask again on snapshot " + id);
     }
+  }
+
+  private static long whoIsHidden(Snapshot snapshot) {
+    return snapshot.directory().withdrawals().whoIsHidden();
   }
 
   /** The new answer, or the old one if a later attempt may do better. */
@@ -103,7 +146,7 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
       BooleanSupplier abandoned)
       throws InterruptedException {
     long before = memory.heldBytes();
-    long oldBytes = old.findings().memberBytes();
+    long oldBytes = old.findings().heapBytes();
     long startNanos = System.nanoTime();
     try {
       token.repeat(Deadline.after(request.timeout()));
@@ -126,27 +169,14 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
   private boolean isHopeless(QueryResult answer, Deadline deadline) {
     Deadline soon = Deadline.after(deadline.leftAtMost(LOSS_PERIOD));
     try {
-      return answer.snapshotIds().stream()
-          .map(id -> coordinator.snapshots().find(id, soon.left()))
-          .anyMatch(found -> !soon.await(found, "the ledger is slow").canBeFinished());
+      return answer.snapshotIds().stream().anyMatch(id -> !find(id, soon).canBeFinished());
     } catch (Refusal refusal) {
       // An attempt tells the caller of a snapshot that has expired.
       return refusal.code().retry() == ErrorCode.Retry.NEVER;
     }
   }
 
-  /**
-   * Without the ledger, bounds are still given, since the caller needs their snapshot to finish.
-   */
-  private static void checkBeforeSending(QueryResult answer, TokenCheck token, Deadline due) {
-    try {
-      token.repeat(Deadline.after(Comparators.max(due.left(), LEAST_FOR_A_CHECK)));
-    } catch (Refusal refusal) {
-      if (refusal.code().retry() == ErrorCode.Retry.NEVER
-          || answer.isComplete()
-          || answer.findings().memberBytes() > 0) {
-        throw refusal;
-      }
-    }
+  private Snapshots.Found find(String snapshotId, Deadline by) {
+    return by.await(coordinator.snapshots().find(snapshotId, by.left()), "the ledger is slow");
   }
 }

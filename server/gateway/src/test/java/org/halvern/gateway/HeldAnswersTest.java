@@ -128,6 +128,16 @@ class HeldAnswersTest {
   }
 
   @Test
+  void aWaitThatRunsOutWithoutTheLedgerGivesNoBounds() throws Exception {
+    cluster.rewoundSites.add("c");
+    cluster.findsNoLedger = true;
+    Reply reply = cluster.submit(Map.of("query", "\"A\"", "waitMs", 500)).get();
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.body().has("certainCount")).isFalse();
+    assertThat(reply.body().path("error").asText()).contains("ask again on snapshot");
+  }
+
+  @Test
   void aWaitUsesASiteThatReturnsWhileAnotherStaysDown() throws Exception {
     cluster.stopSite("b");
     cluster.stopSite("c");

@@ -133,6 +133,8 @@ final class StatusRoutes {
                       .register(metrics));
     }
     String all = metrics.scrape();
-    request.contentType("text/plain; version=0.0.4; charset=utf-8").result(holder.may(Permission.MEMBERS) ? all : HealthMetrics.in(all));
+    request
+        .contentType("text/plain; version=0.0.4; charset=utf-8")
+        .result(holder.may(Permission.MEMBERS) ? all : HealthMetrics.in(all));
   }
 }

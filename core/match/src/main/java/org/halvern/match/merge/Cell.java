@@ -1,8 +1,8 @@
 package org.halvern.match.merge;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.query.CohortReport;

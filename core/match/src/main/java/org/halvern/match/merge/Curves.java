@@ -32,10 +32,12 @@ final class Curves {
 
     private synchronized void listInto(List<Cell> cells, int report) {
       for (var day : outcomes) {
-        cells.add(new Cell(Cell.Table.OUTCOMES_BY_DAY, Cell.labelOf(report, day.key), day.value, 0, 0));
+        cells.add(
+            new Cell(Cell.Table.OUTCOMES_BY_DAY, Cell.labelOf(report, day.key), day.value, 0, 0));
       }
       for (var day : censored) {
-        cells.add(new Cell(Cell.Table.CENSORED_BY_DAY, Cell.labelOf(report, day.key), day.value, 0, 0));
+        cells.add(
+            new Cell(Cell.Table.CENSORED_BY_DAY, Cell.labelOf(report, day.key), day.value, 0, 0));
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.halvern.gateway.signin;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -8,11 +9,10 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import com.google.common.base.Ascii;
-import com.nimbusds.jwt.JWT;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.List;
@@ -59,7 +59,10 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
     } else if (claims.getSubject() == null || !Principal.isPerson(name(claims))) {
       throw invalid("its subject is not 1 to 255 ASCII characters");
     } else if (Stream.of("typ", "token_use")
-        .anyMatch(claim -> claims.getClaim(claim) instanceof String use && Ascii.equalsIgnoreCase(use, "id"))) {
+        .anyMatch(
+            claim ->
+                claims.getClaim(claim) instanceof String use
+                    && Ascii.equalsIgnoreCase(use, "id"))) {
       throw invalid("it is an ID token, and no access token");
     }
     return claims;

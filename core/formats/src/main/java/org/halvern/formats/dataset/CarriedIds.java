@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.kept.KeptRow;
+import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededNotice;
 import org.halvern.model.Event;
@@ -65,6 +66,7 @@ final class CarriedIds {
         after,
         (row, event) -> {
           String own = RowIds.own(event.id());
+          carryToNewCode(event, keptPlace.applyAsInt(row), earlier, corrections);
           for (Event old : earlier.get(new Dated(keptPlace.applyAsInt(row), event.code()))) {
             if (old.id().equals(event.id())) {
               continue;
@@ -80,6 +82,25 @@ final class CarriedIds {
             }
           }
         });
+  }
+
+  /** A further code for a row that was corrected under all its codes is no new happening. */
+  private void carryToNewCode(
+      Event event, int row, ListMultimap<Dated, Event> earlier, KnownCorrections corrections) {
+    if (corrections.isEmpty() || earlier.containsKey(new Dated(row, event.code()))) {
+      return;
+    }
+    List<List<String>> corrected =
+        event.details().rowCodes().stream()
+            .flatMap(code -> earlier.get(new Dated(row, code)).stream())
+            .filter(old -> Original.isOtherCodeFor(event, old))
+            .map(old -> RowIds.namesIn(old.id()).stream().filter(corrections::hasName).toList())
+            .toList();
+    if (corrected.stream().noneMatch(List::isEmpty)) {
+      corrected.stream()
+          .flatMap(List::stream)
+          .forEach(name -> add(RowIds.withPrevious(RowIds.own(event.id()), name)));
+    }
   }
 
   List<Outcome> addedTo(List<Outcome> outcomes) {

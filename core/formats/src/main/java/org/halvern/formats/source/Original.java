@@ -44,6 +44,7 @@ public record Original(
   private static final String MARK_TAG = "mark";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
+  private static final String OF_VISITS = "ADT:";
   static final int DIGEST_CHARS = 8;
 
   /** More would not fit into a tag. */
@@ -145,6 +146,11 @@ public record Original(
         .distinct()
         .limit(MAX_ALIASES)
         .toList();
+  }
+
+  /** For two events of one row. Those of a stay each say something of their own. */
+  public static boolean isOtherCodeFor(Event one, Event other) {
+    return !one.code().startsWith(OF_VISITS) && contentOf(one).equals(contentOf(other));
   }
 
   public boolean saysTheSameAs(Event event) {

@@ -11,7 +11,7 @@ import org.halvern.model.Refusal;
 
 /** Turns {@link RowIds} into the ids that a site stores for one source. Thread-safe. */
 public final class StoredIds {
-  /** Added to the id of a resource's event while a correction of another event has that id. */
+  /** Added to the id of a resource's event if another event has that id, or has had it. */
   public static final String DISPLACED = "~";
 
   private static final int FORMER_ID_CHARS = 17;
@@ -35,6 +35,10 @@ public final class StoredIds {
   public record Ids(String stored, String resource, List<String> former, String formerEnd) {
     public Stream<String> all() {
       return Stream.concat(Stream.of(stored), former.stream());
+    }
+
+    public Ids storedAs(String id) {
+      return new Ids(id, resource, former, formerEnd);
     }
 
     public boolean isFirstOfResource() {

@@ -1,5 +1,6 @@
 package org.halvern.formats.source;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.halvern.model.Details;
@@ -8,7 +9,25 @@ import org.halvern.model.Refusal;
 
 /** An id that an earlier load or release gave a data set's event, which now has another. */
 public record SupersededId(String id) implements ControlRow {
+  /** For an id that follows from its event's content, or that no event can have again. */
+  public static final String NO_CODE = "-";
+
   static final String ID_END = "!>";
+  private static final String TAG = "gone";
+
+  /**
+   * The row for an event that a load removes. It names no table, so later loads keep it.
+   *
+   * @param code the {@link Original#codeOf digest} of the code that may have the id again
+   */
+  public static Event rowFor(String id, String code, String source) {
+    return Event.retraction(rowIdOf(id), 1)
+        .with(Details.NONE.withTags(ImmutableSortedMap.of(TAG, code)).withSource(source));
+  }
+
+  public static String codeIn(Event row) {
+    return row.details().tags().getOrDefault(TAG, NO_CODE);
+  }
 
   /**
    * The row for an event of release 0.1. No later load names it again, so it lies among the
@@ -36,7 +55,7 @@ public record SupersededId(String id) implements ControlRow {
   public static Optional<String> objectionTo(Event sent, Predicate<String> isStored) {
     return mayNameOne(sent) && !isStored.test(sent.id()) && isStored.test(rowIdOf(sent.id()))
         ? Optional.of(
-            ("the event %s got another id when its data set was loaded again;"
+            ("the event %s got another id, or was removed, when its data set was loaded again;"
                     + " make the correction from a new export")
                 .formatted(sent.id()))
         : Optional.empty();

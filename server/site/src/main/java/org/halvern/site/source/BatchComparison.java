@@ -30,6 +30,7 @@ final class BatchComparison {
    * @param kept the source's rows that the load has too
    * @param overtaken the source's rows that go unless they are kept, even with no replace
    * @param retold rows that go, whose events the load stores again
+   * @param claimed the rows of resources whose ids events of the load have taken
    * @param mayHaveGaps whether an unloaded correction may have left a gap in a resource's ids
    * @param legacy null unless the load takes its place
    */
@@ -42,6 +43,7 @@ final class BatchComparison {
       NewestRows.Marks kept,
       NewestRows.Marks overtaken,
       NewestRows.Marks retold,
+      NewestRows.Marks claimed,
       StoredCorrections corrections,
       boolean mayHaveGaps,
       ChangedRows changedRows,
@@ -63,6 +65,7 @@ final class BatchComparison {
           stored.new Marks(),
           stored.new Marks(),
           stored.new Marks(),
+          stored.new Marks(),
           corrections,
           request.followsRemoval(),
           new ChangedRows(request, stored, corrections),
@@ -77,6 +80,9 @@ final class BatchComparison {
 
   final Differences findings = new Differences();
   final List<Event> newEvents = new ArrayList<>();
+
+  /** As sent, the events of resources that get their ids once all others have theirs. */
+  final List<Event> unplaced = new ArrayList<>();
 
   final NewestRows.Finder finder;
   private final Shared shared;
@@ -106,6 +112,15 @@ final class BatchComparison {
           batch.takeOfFile(event);
         }
       }
+      return batch;
+    }
+  }
+
+  /** For the events that earlier batches have left {@link #unplaced}. */
+  static BatchComparison ofUnplaced(List<Event> events, Shared shared) {
+    try (NewestRows.Finder finder = shared.stored.new Finder()) {
+      var batch = new BatchComparison(shared, finder);
+      events.forEach(batch.dataSet::takeUnplaced);
       return batch;
     }
   }

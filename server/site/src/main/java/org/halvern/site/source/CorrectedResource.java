@@ -82,14 +82,10 @@ final class CorrectedResource {
       String resource, int events, StoredCorrections corrections, NewestRows.Finder finder) {
     List<Slot> slots = new ArrayList<>();
     for (int ordinal = 0; ordinal < events + MOST_EVENTS_LOST; ordinal++) {
-      String id = StoredIds.ofResource(resource, ordinal);
-      Optional<Event> found = corrections.find(finder, id);
-      while (found.isPresent()) {
+      for (Event found : corrections.findInPlace(finder, StoredIds.ofResource(resource, ordinal))) {
         slots.add(
             new Slot(
-                ordinal, found.get(), StoredCorrections.storedOriginal(finder, id).orElse(null)));
-        id += StoredIds.DISPLACED;
-        found = corrections.find(finder, id);
+                ordinal, found, StoredCorrections.storedOriginal(finder, found.id()).orElse(null)));
       }
     }
     return slots;

@@ -38,6 +38,10 @@ final class DataSetEvents {
   private final Differences findings;
   private final StoredResources resources;
   private final RereadSearch rereadSearch;
+
+  /** Of the postponed events, by their ids as sent. */
+  private final Map<String, Ids> surePlaces = new HashMap<>();
+
   private String lastPatient = "";
 
   DataSetEvents(BatchComparison.Shared shared, BatchComparison batch) {
@@ -76,7 +80,7 @@ final class DataSetEvents {
         && corrections.idsOf(sent.id()).allMatch(id -> batch.finder.find(id).isEmpty())) {
       shared.changedRows().noteNewRow(place, batch.asStored(sent, ids.stored()));
     }
-    if (corrections.isEmpty()) {
+    if (corrections.isEmpty() && ids.resource().isEmpty()) {
       take(sent, ids, null);
     } else if (ids.resource().isEmpty()) {
       take(sent, ids, correctionAmong(corrections.idsOf(sent.id()), ids));
@@ -85,8 +89,15 @@ final class DataSetEvents {
     } else if (MovedJoints.formerIdsOf(sent).stream().anyMatch(corrections::mayConcernResourceOf)) {
       findings.fromCorrectedResources.add(sent);
     } else {
-      take(sent, ids, correctionAmong(formerIdsInResource(sent, ids), ids));
+      resources
+          .placeIfSure(sent, ids)
+          .ifPresentOrElse(
+              placed -> takePlaced(sent, placed, Optional.empty()), () -> batch.unplaced.add(sent));
     }
+  }
+
+  void takeUnplaced(Event sent) {
+    takeOfResource(sent, Optional.empty());
   }
 
   private void notePatient(String id) {
@@ -115,6 +126,9 @@ final class DataSetEvents {
     var moved = new MovedJoints(corrections, batch.finder, byResource);
     for (Event sent :
         Iterables.concat(earlier.ofCorrectedResources, earlier.fromCorrectedResources)) {
+      resources
+          .placeIfSure(sent, shared.ids().of(sent.id()))
+          .ifPresent(placed -> surePlaces.put(sent.id(), placed));
       if (!MovedJoints.formerIdsOf(sent).isEmpty()) {
         moved.note(sent, isStored(sent));
       }
@@ -187,7 +201,19 @@ final class DataSetEvents {
   }
 
   private void takeOfResource(Event sent, Optional<Event> matched) {
-    Ids ids = shared.ids().of(sent.id());
+    Ids placed = surePlaces.get(sent.id());
+    if (placed == null) {
+      Ids ids = shared.ids().of(sent.id());
+      placed = matched.isPresent() ? resources.placeAnew(ids) : resources.placeChanged(sent, ids);
+    }
+    takePlaced(sent, placed, matched);
+  }
+
+  private void takePlaced(Event sent, Ids ids, Optional<Event> matched) {
+    if (corrections.isEmpty()) {
+      take(sent, ids, null);
+      return;
+    }
     List<String> ofOthers =
         MovedJoints.formerIdsOf(sent).stream().map(id -> shared.ids().of(id).stored()).toList();
     take(
@@ -246,10 +272,7 @@ final class DataSetEvents {
    * @param correction one that outranks the event
    */
   private void take(Event sent, Ids ids, @Nullable Event correction) {
-    boolean isOfResource = !ids.resource().isEmpty();
-    Event event =
-        batch.asStored(
-            sent, isOfResource ? corrections.freeSlot(batch.finder, ids.stored()) : ids.stored());
+    Event event = batch.asStored(sent, ids.stored());
     if (correction == null && rereadSearch.endsRetractedStay(sent, event)) {
       findings.outranked++;
       findings.reread.noteLoneDischarge(event);
@@ -298,16 +321,28 @@ final class DataSetEvents {
   }
 
   private void takeSuperseded(SupersededNotice told) {
-    Event notice = batch.asStored(told.sent(), idsOf(told.sent()).stored());
-    Optional<Row> superseded = batch.findOwnId(notice.id()).filter(batch::isOwn);
+    Ids ids = idsOf(told.sent());
+    Event notice = batch.asStored(told.sent(), ids.stored());
+    Optional<Event> correction = corrections.find(batch.finder, notice.id());
+    Event row = SupersededNotice.rowFor(notice);
+    boolean isKnown = batch.findOwnId(row.id()).isPresent();
+    // A resource's notice names a place, whose id may have stayed with its event.
+    boolean isOfRow = ids.resource().isEmpty();
+    Optional<Row> superseded =
+        batch.findOwnId(notice.id()).filter(stored -> isOfRow && batch.isOwn(stored));
     superseded.ifPresent(shared.overtaken()::add);
     findings.changesIds |= superseded.isPresent();
-    Event row = SupersededNotice.rowFor(notice);
-    Optional<Event> correction = corrections.find(batch.finder, notice.id());
-    if (superseded.isPresent() || correction.isPresent() || batch.findOwnId(row.id()).isPresent()) {
+    if (superseded.isPresent() || correction.isPresent() || (isOfRow && isKnown)) {
       batch.compare(row);
     }
-    correction.ifPresent(found -> corrections.noteMet(found.id()));
+    // The ids of an earlier release always travel with their successors. Others do only if the
+    // command knew of the correction, so their notice proves nothing.
+    if (isKnown
+        || !request.followsKeptRowsOf(Differences.tableOf(notice))
+        || (correction.isPresent()
+            && StoredCorrections.storedOriginal(batch.finder, notice.id()).isEmpty())) {
+      correction.ifPresent(found -> corrections.noteMet(found.id()));
+    }
     correction.ifPresent(found -> dropStaleTags(found, told.mark()));
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -86,6 +87,7 @@ public final class Difference implements Closeable {
   private final HandOver handOver = new HandOver();
 
   private NewestRows.@Nullable Marks gone;
+  private @Nullable Spool unplaced;
 
   private List<String> unkeptTables = List.of();
   private List<LeftRow> leftRows = List.of();
@@ -135,6 +137,7 @@ public final class Difference implements Closeable {
         compare(visits.keptApartIn(load), shared, progress);
         visitRemarks = visits.remarks();
         removeWhatGoes(shared);
+        findings.changesIds |= Traces.leave(shared, gone, this::add);
         leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
         candidates = shared.changedRows().candidates();
         shared.merged().follow(stored);
@@ -276,6 +279,31 @@ public final class Difference implements Closeable {
         shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy();
     int workers = isQuick ? Math.ceilDiv(LANES, 2) : Pipeline.WORKERS;
     int size = isQuick ? CACHED_EVENTS : BATCH_EVENTS;
+    compareAll(
+        load,
+        size,
+        workers,
+        progress,
+        (first, events) -> BatchComparison.of(first, events, shared));
+    if (unplaced != null) {
+      unplaced.finish();
+      compareAll(
+          unplaced.read()::next,
+          size,
+          workers,
+          progress,
+          (_, events) -> BatchComparison.ofUnplaced(events, shared));
+    }
+    collect(BatchComparison.ofPostponed(findings, shared), progress);
+  }
+
+  private void compareAll(
+      Events load,
+      int size,
+      int workers,
+      Progress progress,
+      BiFunction<Long, List<Event>, BatchComparison> comparison)
+      throws IOException {
     try (var pipeline =
         new Pipeline<BatchComparison>(
             "compare-load",
@@ -285,11 +313,9 @@ public final class Difference implements Closeable {
       forEachBatch(
           load,
           size,
-          (first, events) ->
-              pipeline.add(events.size(), () -> BatchComparison.of(first, events, shared)));
+          (first, events) -> pipeline.add(events.size(), () -> comparison.apply(first, events)));
       pipeline.finish();
     }
-    collect(BatchComparison.ofPostponed(findings, shared), progress);
   }
 
   private interface Batches {
@@ -316,9 +342,17 @@ public final class Difference implements Closeable {
     findings.add(batch.findings);
     charge();
     batch.newEvents.forEach(this::add);
+    batch.unplaced.forEach(event -> write(this::keepUnplaced, event));
     if (before / EVENTS_BETWEEN_PROGRESS < findings.events / EVENTS_BETWEEN_PROGRESS) {
       progress.found(addedCount);
     }
+  }
+
+  private void keepUnplaced(Event sent) throws IOException {
+    if (unplaced == null) {
+      unplaced = new Spool(folder);
+    }
+    unplaced.write(sent);
   }
 
   private void holdVisits(long bytes) {
@@ -387,6 +421,7 @@ public final class Difference implements Closeable {
 
   private void remove(Row row, BatchComparison.Shared shared) {
     Event event = row.event();
+    shared.corrections().requireNoPartFor(event.id());
     list(row);
     Objects.requireNonNull(gone).add(row);
     removes = true;
@@ -427,7 +462,9 @@ public final class Difference implements Closeable {
   public void close() throws IOException {
     try (added;
         removed) {
-      // Closes both.
+      if (unplaced != null) {
+        unplaced.close();
+      }
     }
   }
 }

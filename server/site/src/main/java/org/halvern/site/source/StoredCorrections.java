@@ -1,5 +1,7 @@
 package org.halvern.site.source;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.earlier.Edit;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Hold;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.Records;
 import org.halvern.formats.source.RowIds;
@@ -36,6 +39,9 @@ public final class StoredCorrections {
   private final CorrectedIds keys;
   private final Set<String> waiting = new HashSet<>();
 
+  /** The corrected ids that are displaced, by their plain forms. */
+  private final SetMultimap<String, String> displaced = TreeMultimap.create();
+
   /** The load's own come first. */
   private final List<StoredIds> namings;
 
@@ -54,6 +60,12 @@ public final class StoredCorrections {
   StoredCorrections(LoadRequest request, NewestRows stored) {
     this.request = request;
     keys = request.isDataSet() ? keysIn(stored, waiting::add) : CorrectedIds.NONE;
+    if (!keys.isEmpty() && request.order().kind() == LoadOrder.Kind.RESOURCES) {
+      stored.scanCorrections(
+          id -> id.endsWith(StoredIds.DISPLACED),
+          row -> displaced.put(row.event().id().replace(StoredIds.DISPLACED, ""), row.event().id()),
+          _ -> {});
+    }
     namings = request.lineage().names().stream().map(StoredIds::new).toList();
     List<String> names = request.lineage().names();
     for (String presumed : request.lineage().presumedNames()) {
@@ -139,13 +151,11 @@ public final class StoredCorrections {
     return waiting.contains(id);
   }
 
-  /** The first id at or after a resource's usual one that no correction has taken. */
-  String freeSlot(NewestRows.Finder finder, String id) {
-    String slot = id;
-    while (find(finder, slot).isPresent()) {
-      slot += StoredIds.DISPLACED;
-    }
-    return slot;
+  /** The corrections under the id of a resource's place, and under its displaced forms. */
+  List<Event> findInPlace(NewestRows.Finder finder, String id) {
+    return Stream.concat(Stream.of(id), displaced.get(id).stream())
+        .flatMap(form -> find(finder, form).stream())
+        .toList();
   }
 
   static Optional<Original> storedOriginal(NewestRows.Finder finder, String id) {
@@ -271,7 +281,7 @@ public final class StoredCorrections {
   private Refusal partWaits() {
     return new Refusal(
         Refusal.Kind.BAD_INPUT,
-        ("at site %s, a correction of an event whose id this load would change waits for another"
+        ("at site %s, a correction of an event that this load would change or remove waits for another"
                 + " site's part. Complete or withdraw it, and then run the load again")
             .formatted(request.site()));
   }

@@ -5,13 +5,34 @@ import java.util.List;
 import java.util.Optional;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.StoredIds.Ids;
+import org.halvern.formats.source.SupersededId;
+import org.halvern.model.Event;
 import org.halvern.storage.NewestRows.Row;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the stored rows of FHIR resources. For one thread. */
+/**
+ * Finds the stored rows of FHIR resources, and gives a load's events their ids. An importer numbers
+ * a resource's events by their places, which shift as it changes. A stored id stays with its
+ * happening, since a correction may be made from any earlier export. For one thread.
+ */
 final class StoredResources {
+  /** Ids have a limit, so a place that has had over 200 happenings uses its last ones again. */
+  private static final int LONG_ID_CHARS = 220;
+
+  /**
+   * An id that a resource has used.
+   *
+   * @param code the digest of its event's, or empty if no event can have it again
+   * @param row null once that has gone
+   */
+  private record Used(String id, String code, @Nullable Row row) {}
+
   private final BatchComparison.Shared shared;
   private final LoadRequest request;
   private final BatchComparison batch;
+  private String lastResource = "";
+  private List<Used> lastUsed = List.of();
 
   StoredResources(BatchComparison.Shared shared, BatchComparison batch) {
     this.shared = shared;
@@ -19,37 +40,127 @@ final class StoredResources {
     this.batch = batch;
   }
 
-  /** The source's own rows of a resource, which are found by counting up. */
+  /** The source's own rows of a resource. */
   List<Row> rowsOf(String resource) {
-    List<Row> rows = new ArrayList<>();
-    int ordinal = 0;
-    while (addRowsAt(resource, ordinal, rows) || isGap(resource, ordinal)) {
-      ordinal++;
+    return usedBy(resource).stream()
+        .flatMap(used -> Optional.ofNullable(used.row).stream())
+        .filter(batch::isOwn)
+        .toList();
+  }
+
+  /**
+   * Empty if the event has changed, or is a further one of its code. Which it is shows only once
+   * all unchanged events have claimed their rows.
+   */
+  Optional<Ids> placeIfSure(Event sent, Ids ids) {
+    if (batch.findOwnId(ids.stored()).filter(row -> claimUnchanged(row, sent)).isPresent()) {
+      return Optional.of(ids);
     }
-    return rows;
+    List<Used> namesakes = namesakesOf(sent, ids);
+    for (Used used : namesakes) {
+      if (used.row != null && claimUnchanged(used.row, sent)) {
+        return Optional.of(ids.storedAs(used.id));
+      }
+    }
+    return namesakes.isEmpty() ? Optional.of(placeAnew(ids)) : Optional.empty();
+  }
+
+  /** For an event that was not {@link #placeIfSure sure}. */
+  Ids placeChanged(Event sent, Ids ids) {
+    List<Used> namesakes = namesakesOf(sent, ids);
+    for (Used used : namesakes.reversed()) {
+      boolean isInPlace = StoredIds.ordinalOf(used.id) == StoredIds.ordinalOf(ids.stored());
+      if (used.row == null
+          ? isInPlace && namesakes.size() == 1
+          : (isInPlace || namesakes.size() == 1) && shared.claimed().add(used.row)) {
+        return ids.storedAs(used.id);
+      }
+    }
+    return placeAnew(ids);
+  }
+
+  /** An id that no event has had. Only the event in that place can be given it. */
+  Ids placeAnew(Ids ids) {
+    String id = ids.stored();
+    while (isTaken(id, ids.resource())) {
+      id += StoredIds.DISPLACED;
+    }
+    return ids.storedAs(id);
+  }
+
+  private boolean isTaken(String id, String resource) {
+    return shared.corrections().find(batch.finder, id).isPresent()
+        || usedBy(resource).stream().anyMatch(used -> used.id.equals(id) && !isFree(used));
+  }
+
+  private boolean isFree(Used used) {
+    return used.row == null
+        ? used.id.length() > LONG_ID_CHARS
+        : batch.isOwn(used.row) && used.row.event().deleted();
+  }
+
+  private boolean claimUnchanged(Row row, Event sent) {
+    Event stored = row.event();
+    return request.owns(stored)
+        && stored.code().equals(sent.code())
+        && stored.time() == sent.time()
+        && Double.compare(stored.value(), sent.value()) == 0
+        && shared.claimed().add(row);
+  }
+
+  private List<Used> namesakesOf(Event sent, Ids ids) {
+    return usedBy(ids.resource()).stream()
+        .filter(used -> Original.hadCode(sent, used.code))
+        .toList();
+  }
+
+  /** They are found by counting up. */
+  private List<Used> usedBy(String resource) {
+    if (!resource.equals(lastResource)) {
+      lastResource = resource;
+      lastUsed = new ArrayList<>();
+      int ordinal = 0;
+      while (!shared.isFresh() && (addUsedAt(resource, ordinal) || isGap(resource, ordinal))) {
+        ordinal++;
+      }
+    }
+    return lastUsed;
   }
 
   /** Returns whether the site has anything in that place. */
-  private boolean addRowsAt(String resource, int ordinal, List<Row> rows) {
+  private boolean addUsedAt(String resource, int ordinal) {
     boolean isUsed = false;
     for (String id = StoredIds.ofResource(resource, ordinal); ; id += StoredIds.DISPLACED) {
-      Optional<Row> row = batch.findOwnId(id);
-      if (row.filter(own -> request.owns(own.event())).isPresent()) {
-        rows.add(row.get());
-        return true;
-      } else if (row.isEmpty()
+      Optional<Used> used = find(id);
+      if (used.isEmpty()
           && !(shared.mayHaveGaps()
-              && (batch.findOwnId(id + StoredIds.DISPLACED).isPresent()
+              && (find(id + StoredIds.DISPLACED).isPresent()
                   || batch.findOwnId(Original.rowIdOf(id)).isPresent()))) {
         return isUsed;
       }
+      used.ifPresent(lastUsed::add);
       isUsed = true;
     }
   }
 
+  private Optional<Used> find(String id) {
+    return batch
+        .findOwnId(id)
+        .map(
+            row ->
+                new Used(
+                    id,
+                    batch.isOwn(row) && !row.event().deleted() ? Original.codeOf(row.event()) : "",
+                    row))
+        .or(
+            () ->
+                batch
+                    .findOwnId(SupersededId.rowIdOf(id))
+                    .map(trace -> new Used(id, SupersededId.codeIn(trace.event()), null)));
+  }
+
   /** A correction that release 0.2 stored leaves no trace when it is unloaded. */
   private boolean isGap(String resource, int ordinal) {
-    return shared.mayHaveGaps()
-        && batch.findOwnId(StoredIds.ofResource(resource, ordinal + 1)).isPresent();
+    return shared.mayHaveGaps() && find(StoredIds.ofResource(resource, ordinal + 1)).isPresent();
   }
 }

@@ -93,7 +93,7 @@ public final class Suspects {
         : List.of(
             ("these events were corrected or retracted by id, and this load lacks their rows. For"
                     + " each, a new row of the same patient and code has come, which may be the same one,"
-                    + " changed. Give --yes to save those beside the corrections, and retract by its new"
+                    + " changed. If a correction came while this load ran, run it again. Give --yes to save those beside the corrections, and retract by its new"
                     + " id any that is the same:%s")
                 .formatted(listed(pairs)));
   }

@@ -56,7 +56,7 @@ class ManyCurvesTest {
   void curvesThatDoNotFitAreRefusedAndTheGatewayLives() {
     JsonNode pid = CLUSTER.status("gateway-1").path("pid");
 
-    assertThat(follow("LONG").err()).contains("memory");
+    assertThat(follow("LONG").json().path("code").asText()).isEqualTo("too_costly");
 
     assertThat(CLUSTER.status("gateway-1").path("pid")).isEqualTo(pid);
   }

@@ -302,7 +302,7 @@ record Coordinator(
         && !(attempt.request.members() && asker.seesCertainMembers())) {
       findings = findings.withoutMembers();
     }
-    memory.shrinkTo(planBytes + findings.memberBytes());
+    memory.shrinkTo(planBytes + findings.heapBytes());
     return new QueryResult(
         question,
         snapshot,
@@ -339,7 +339,7 @@ record Coordinator(
         bytes -> {
           try {
             if (bytes > 0) {
-              memory.charge(bytes);
+              memory.chargeNextPiece(bytes);
             }
           } catch (Refusal refusal) {
             shortage.complete(refusal);

@@ -105,7 +105,8 @@ export class Runner {
       const request = { ...question, ...tables, snapshot, timeoutMs: timeoutMs() };
       const answer = await ask(request, signal, this.#count ? undefined : onCount);
       // A gateway that stood in for another has taken a snapshot of its own, but a count is final.
-      const isOfAnother = !snapshot && this.#count && this.#count.snapshot.id !== answer.snapshot.id;
+      const isOfAnother =
+        !snapshot && this.#count && this.#count.snapshot.id !== answer.snapshot.id;
       return isOfAnother ? attempt() : answer;
     };
     const cancelled = () => this.#show(element("p", "idle", "Cancelled."));

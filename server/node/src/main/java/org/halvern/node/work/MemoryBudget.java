@@ -177,6 +177,21 @@ public final class MemoryBudget {
       hold(heldBytes + bytes);
     }
 
+    /**
+     * For a request that grows in small pieces, beside the memory of its own work. It never gets to
+     * ask for more than the whole budget, so it is too large once it runs short with all that large
+     * accounts may hold.
+     */
+    public synchronized void chargeNextPiece(long bytes) {
+      try {
+        charge(bytes);
+      } catch (Refusal refusal) {
+        throw heldBytes > usualLargeLimit() && tooLarge.isPresent()
+            ? new Refusal(ErrorCode.TOO_COSTLY, tooLarge.get())
+            : refusal;
+      }
+    }
+
     private void hold(long bytes) {
       long moreLarge = largePart(bytes) - largePart(heldBytes);
       largeBytes.addAndGet(moreLarge);

@@ -1,10 +1,12 @@
 """Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all clients share."""
 
+import io
 import json
 import socket
 import ssl
 import time
 import uuid
+import zipfile
 from collections.abc import Callable
 from concurrent.futures import Future, as_completed, wait
 from contextlib import ExitStack, closing, suppress
@@ -19,6 +21,7 @@ from halvern.errors import HalvernError, IncompleteAnswer
 _CHECK_AFTER_SECONDS = 0.5
 _READY_SECONDS = 1
 _SLACK_SECONDS = 10
+_PIECE_BYTES = 1 << 20
 
 
 class Failover:
@@ -57,18 +60,18 @@ class Failover:
         patience = (request or {}).get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
         try:
             with closing(_Call(message, patience, self._tls())) as call:
+                heard = 0
                 while not wait([call.reply], _CHECK_AFTER_SECONDS).done:
-                    is_stuck = others and not call.has_begun and not self._any_ready([url]) and self._any_ready(others)
-                    if is_stuck and not call.has_begun:
+                    is_quiet = others and call.arrivals == heard
+                    if is_quiet and not self._any_ready([url]) and self._any_ready(others) and call.arrivals == heard:
                         raise HTTPException("it is not ready")
+                    heard = call.arrivals
                 status, content = call.reply.result()
-            # A reply that is cut within its head looks whole, and empty.
-            if not content:
-                raise HTTPException("its reply was cut off")
+            # A reply that is cut in its head or by a proxy looks whole, but is neither a zip nor JSON.
+            reply = {} if zipfile.is_zipfile(io.BytesIO(content)) else json.loads(content)
             if status < 300:
                 return content
-            reply = json.loads(content)
-        except (OSError, HTTPException, json.JSONDecodeError) as error:
+        except (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
             raise HalvernError({"error": f"no gateway answered at {url}: {error}"}) from error
         raise IncompleteAnswer(reply) if reply.get("status") == "incomplete" else HalvernError(reply)
 
@@ -86,7 +89,7 @@ class _Call(HTTPSHandler, HTTPHandler):
     def __init__(self, request: Request, patience: float, tls: ssl.SSLContext) -> None:
         super().__init__(context=tls)
         self.reply: Future[tuple[int, bytes]] = Future()
-        self.has_begun = False
+        self.arrivals = 0
         self._connections: list[HTTPConnection] = []
         Thread(target=self._run, args=(request, patience), daemon=True).start()
 
@@ -110,8 +113,10 @@ class _Call(HTTPSHandler, HTTPHandler):
                 response = build_opener(self).open(request, timeout=patience)
             except HTTPError as refusal:
                 response = refusal
-            self.has_begun = True
-            with response:
-                self.reply.set_result((response.status, response.read()))
+            with response, io.BytesIO() as content:
+                while piece := response.read1(_PIECE_BYTES):
+                    content.write(piece)
+                    self.arrivals += 1
+                self.reply.set_result((response.status, content.getvalue()))
         except Exception as error:
             self.reply.set_exception(error)

@@ -73,8 +73,10 @@ def counts(answer: dict[str, Any]) -> Counts:
 
 def cohort(export: bytes) -> pd.DataFrame:
     """The export's table, with its record as `attrs`."""
-    with zipfile.ZipFile(io.BytesIO(export)) as files, files.open("cohort.csv") as table:
-        frame = pd.read_csv(table, dtype=str, na_filter=False)
+    with zipfile.ZipFile(io.BytesIO(export)) as files:
+        table = files.read("cohort.csv")
+        # The quicker engine ends a cell at a NUL, and the rest of a pseudonym may be another patient's.
+        frame = pd.read_csv(io.BytesIO(table), dtype=str, na_filter=False, engine="python" if b"\0" in table else "c")
         frame.attrs.update(json.loads(files.read("cohort.json")))
     for name in frame.columns:
         if name == "patient":

@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -82,6 +83,7 @@ class AllSitesUp(unittest.TestCase):
     def test_pseudonyms_stay_as_they_are(self):
         odd = ["007", "1e3", "=1+1", "y,é", "a\rb", "a\nb", "a\r\nb", "a%0Db"]
         self.assertCountEqual(GATEWAY.cohort('"odd"').patient, odd)
+        self.assertEqual(list(GATEWAY.cohort('"nul"').patient), ["7\0%00"])
 
     def test_a_typo_warns_and_gives_an_empty_frame(self):
         with self.assertWarnsRegex(halvern.HalvernWarning, "typo"):
@@ -143,6 +145,17 @@ class Refusals(unittest.TestCase):
     def test_a_silent_gateway_is_left_and_then_asked_last(self):
         both = halvern.Gateway([stand_in("silent-python"), stand_in("sound")], timeout=3600)
         self.assertEqual([both.count(BLEEDS).count for _ in range(2)], [2, 2])
+
+    def test_half_of_a_reply_is_asked_for_again(self):
+        both = [stand_in("half"), os.environ["HALVERN_GATEWAY"]]
+        self.assertEqual(halvern.Gateway(both).count('"open"').count, 1)
+        self.assertEqual(list(halvern.Gateway(both).cohort('"open"').patient), ["9"])
+
+    def test_a_gateway_that_stops_in_mid_reply_is_left(self):
+        start = time.monotonic()
+        both = halvern.Gateway([stand_in("silent-in-mid-reply"), stand_in("sound")], timeout=20)
+        self.assertEqual(both.count(BLEEDS).count, 2)
+        self.assertLess(time.monotonic() - start, 20)
 
     def test_the_next_gateway_waits_only_what_is_left(self):
         with self.assertRaises(halvern.IncompleteAnswer):

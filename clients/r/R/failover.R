@@ -43,30 +43,36 @@ exchange <- function(gateway, url, path, request, key, others) {
         Authorization = paste("Bearer", gateway$token), "Content-Type" = "application/json", "Idempotency-Key" = key
       )
       response <- fetch(handle, function() length(others) > 0 && !any_ready(gateway, url) && any_ready(gateway, others))
-      # A reply that is cut within its head looks whole, and empty.
-      if (length(response$content) == 0) stop("its reply was cut off")
-      if (response$status_code >= 300) parse_reply(response$content) else response$content
+      # A reply that is cut in its head or by a proxy looks whole, but is neither a zip nor JSON.
+      parsed <- if (!ends_as_zip(response$content)) parse_reply(response$content)
+      if (response$status_code >= 300) parsed else response$content
     },
     error = function(e) list(error = paste0("no gateway answered at ", url, ": ", conditionMessage(e)))
   )
   if (is.raw(reply)) reply else if (identical(reply$status, "incomplete")) incomplete_answer(reply) else refusal(reply)
 }
 
+ends_as_zip <- function(bytes) identical(utils::tail(bytes, 22)[1:4], charToRaw("PK\5\6"))
+
 # Leaving hangs up, which cancels a query on every node.
 fetch <- function(handle, is_stuck) {
   pool <- curl::new_pool()
   outcome <- NULL
   keep <- function(value) outcome <<- value
-  curl::multi_add(handle, done = keep, fail = keep, pool = pool)
+  pieces <- list()
+  collect <- function(piece, ...) pieces[[length(pieces) + 1]] <<- piece
+  curl::multi_add(handle, done = keep, fail = keep, data = collect, pool = pool)
   on.exit(curl::multi_cancel(handle))
-  has_begun <- function(seconds) {
+  hears_more <- function(seconds) {
+    before <- length(pieces)
     curl::multi_run(seconds, pool = pool)
-    !is.null(outcome) || curl::handle_data(handle)$status_code >= 200
+    !is.null(outcome) || length(pieces) > before
   }
   while (is.null(outcome)) {
-    if (!has_begun(check_after_seconds) && is_stuck() && !has_begun(0)) stop("it is not ready")
+    if (!hears_more(check_after_seconds) && is_stuck() && !hears_more(0)) stop("it is not ready")
   }
   if (is.character(outcome)) stop(outcome)
+  outcome$content <- as.raw(unlist(pieces))
   outcome
 }
 

@@ -52,7 +52,7 @@ read_table <- function(export) {
   files <- utils::unzip(export, list = TRUE)
   entry <- unz(export, "cohort.csv", open = "rb")
   on.exit(close(entry))
-  text <- rawToChar(readBin(entry, "raw", files$Length[files$Name == "cohort.csv"]))
+  text <- rawToChar(without_nul(readBin(entry, "raw", files$Length[files$Name == "cohort.csv"])))
   Encoding(text) <- "UTF-8"
   swap <- function(text, old, new) gsub(old, new, text, fixed = TRUE)
   frame <- utils::read.csv(
@@ -61,6 +61,15 @@ read_table <- function(export) {
   )
   frame[] <- lapply(frame, function(cells) swap(swap(cells, "%0D", "\r"), "%25", "%"))
   frame
+}
+
+# R's text cannot hold a NUL, and a pseudonym that merely lost it might be another patient's.
+without_nul <- function(bytes) {
+  if (length(grepRaw(as.raw(0), bytes, fixed = TRUE)) == 0) return(bytes)
+  warning(warningCondition("a NUL in a pseudonym is shown as \u2400", class = "halvern_warning"))
+  symbol <- as.raw(c(0xe2, 0x90, 0x80))
+  widened <- rep(bytes, ifelse(bytes == 0, length(symbol), 1))
+  replace(widened, widened == 0, symbol)
 }
 
 # subject_id stays text, since R has no 64-bit integers.

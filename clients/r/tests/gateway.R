@@ -21,6 +21,8 @@ all_sites_up <- function(network) {
     identical(rows(cohort(network, bleeds, snapshot = attr(frame, "snapshot")$id)), expected),
     setequal(cohort(network, bleeds, format = "omop")$subject_id, c("-42", "7")),
     setequal(cohort(network, '"odd"')$patient, c("007", "1e3", "=1+1", "y,\u00e9", "a\rb", "a\nb", "a\r\nb", "a%0Db")),
+    identical(suppressWarnings(cohort(network, '"nul"'))$patient, "7\u2400%00"),
+    inherits(caught(cohort(network, '"nul"')), "halvern_warning"),
     inherits(caught(cohort(network, '"typo"')), "halvern_warning"),
     grepl("tags .*k=typo", conditionMessage(caught(count_cohort(network, '"odd" WITH "k=typo"')))),
     identical(names(empty), c("patient", "index_date", "index_time")), nrow(empty) == 0,
@@ -79,6 +81,9 @@ refusals <- function(network) {
     count_cohort(both, bleeds)$count == 2, count_cohort(both, bleeds)$count == 2,
     count_cohort(gateway(c(stand_in("overloaded"), network$url)), '"open"')$count == 1,
     identical(cohort(gateway(c(stand_in("empty"), network$url)), '"open"')$patient, "9"),
+    identical(cohort(gateway(c(stand_in("half"), network$url)), '"open"')$patient, "9"),
+    count_cohort(gateway(c(stand_in("half"), network$url)), '"open"')$count == 1,
+    system.time(count_cohort(gateway(stand_in(c("silent-in-mid-reply", "sound")), timeout = 20), bleeds))[["elapsed"]] < 20,
     inherits(
       caught(count_cohort(gateway(stand_in(c("dying", "impatient"))), bleeds, wait = 3)), "halvern_incomplete"
     ),

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,6 +108,31 @@ class CohortExportTest {
     } finally {
       CLUSTER.run("up").succeeded();
     }
+  }
+
+  @Test
+  void aFileThatAppearsDuringAWaitIsNotReplacedUnasked() throws Exception {
+    CLUSTER.kill(List.of(CLUSTER.node("b-1")));
+    var waiting =
+        CompletableFuture.supplyAsync(
+            () -> export("--wait=2m", "\"awaited\""), Thread::startVirtualThread);
+    try {
+      Browser.eventually(() -> assertThat(CLUSTER.run("audit").out()).contains("awaited"));
+      Files.writeString(table(), "another study");
+    } finally {
+      CLUSTER.run("up").succeeded();
+    }
+    assertThat(waiting.get().expect(2).err()).contains("--force");
+    assertThat(table()).hasContent("another study");
+    assertThat(folder.resolve("c.json")).doesNotExist();
+  }
+
+  @Test
+  void aTableThatCannotBeWrittenLeavesTheOldRecord() throws IOException {
+    Files.createDirectories(table().resolve("in-the-way"));
+    Path record = Files.writeString(folder.resolve("c.json"), "of another study");
+    assertThat(export("--force", BLEEDS).err()).contains("c.csv");
+    assertThat(record).hasContent("of another study");
   }
 
   @Test

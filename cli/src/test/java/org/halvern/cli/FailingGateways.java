@@ -52,8 +52,14 @@ final class FailingGateways implements AutoCloseable {
       return;
     }
     String how = exchange.getRequestURI().getPath().replaceAll("^/|/v1/.*", "");
+    if (how.equals("silent-in-mid-reply")) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write('{');
+      exchange.getResponseBody().flush();
+      return;
+    }
     String reply = reply(how, new ObjectMapper().readTree(exchange.getRequestBody()));
-    exchange.sendResponseHeaders(reply.isEmpty() || reply.equals(COMPLETE) ? 200 : 503, 0);
+    exchange.sendResponseHeaders(COMPLETE.startsWith(reply) ? 200 : 503, 0);
     try (exchange) {
       exchange.getResponseBody().write(reply.getBytes(UTF_8));
     }
@@ -71,6 +77,7 @@ final class FailingGateways implements AutoCloseable {
         yield UNWANTED;
       }
       case "empty" -> "";
+      case "half" -> COMPLETE.substring(0, 20);
       case "lost" -> request.has("snapshot") ? UNWANTED : INCOMPLETE.formatted(false);
       case "unconfirmed" -> request.has("snapshot") ? COMPLETE : INCOMPLETE.formatted(true);
       case "dying" -> {

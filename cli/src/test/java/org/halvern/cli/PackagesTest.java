@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.halvern.model.Event;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -67,6 +68,9 @@ class PackagesTest {
         1e3,né,2024-01-01,
         """);
     load("b", "7,bleed,1970-01-05,\n-42,bleed,2024-03-09,\n9,bleed,2024-06-01,\n");
+    CLUSTER
+        .client()
+        .write("a", List.of(new Event("n", 1, false, "7\0%00", "nul", 0, Double.NaN, "")));
     AtlasSample.loadInto(CLUSTER);
     ENVIRONMENT.putAll(
         Map.of(

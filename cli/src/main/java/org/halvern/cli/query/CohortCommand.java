@@ -16,6 +16,7 @@ import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.formats.CohortTable;
 import org.halvern.model.Draft;
+import org.halvern.model.Fsync;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,10 +78,7 @@ public final class CohortCommand extends HalvernCommand {
         err().println("Nothing was exported.");
         return ExitCode.INCOMPLETE;
       }
-      try (FileSystem zip = FileSystems.newFileSystem(download.path())) {
-        extract(zip.getPath(CohortTable.RECORD_ENTRY), record);
-        extract(zip.getPath(CohortTable.TABLE_ENTRY), table);
-      }
+      unpack(download.path(), record);
     } catch (Refusal refusal) {
       throw asked.explained(refusal);
     }
@@ -99,21 +97,37 @@ public final class CohortCommand extends HalvernCommand {
     String stem = name.substring(0, name.length() - SUFFIX.length());
     Path usual = Path.of(stem + ".json");
     Path record = queryText.isReadFrom(usual) ? Path.of(stem + ".record.json") : usual;
+    requireFree(record);
+    return record;
+  }
+
+  private void requireFree(Path record) {
     for (Path file : new Path[] {table, record}) {
       if (Files.exists(file) && !force) {
         throw new Refusal(Refusal.Kind.BAD_INPUT, file + " exists; --force replaces it");
       }
     }
-    return record;
   }
 
-  private void extract(Path entry, Path file) throws IOException {
-    try (Draft draft = Draft.in(folder())) {
-      try (var output = Files.newOutputStream(draft.path())) {
-        Files.copy(entry, output);
-      }
-      draft.saveAs(file);
+  /** Neither file is replaced until both are written, so that a failure leaves a matching pair. */
+  private void unpack(Path download, Path record) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(download);
+        Draft newTable = Draft.in(folder());
+        Draft newRecord = Draft.in(folder())) {
+      extract(zip.getPath(CohortTable.TABLE_ENTRY), newTable);
+      extract(zip.getPath(CohortTable.RECORD_ENTRY), newRecord);
+      // The query may have waited for hours since the first look.
+      requireFree(record);
+      newTable.saveAs(table);
+      newRecord.saveAs(record);
     }
+  }
+
+  private static void extract(Path entry, Draft draft) throws IOException {
+    try (var output = Files.newOutputStream(draft.path())) {
+      Files.copy(entry, output);
+    }
+    Fsync.of(draft.path());
   }
 
   private Path folder() {

@@ -26,6 +26,15 @@ final class BodyStream extends InputStream implements HttpResponse.BodySubscribe
   /** Each has some tens of kilobytes. */
   static final int DELIVERIES_AHEAD = 128;
 
+  /** The body did not arrive whole. */
+  static final class Failure extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Failure(IOException why) {
+      super(why.getMessage(), why.getCause());
+    }
+  }
+
   private sealed interface Arrival {}
 
   private record Delivery(List<ByteBuffer> buffers) implements Arrival {}
@@ -106,7 +115,7 @@ final class BodyStream extends InputStream implements HttpResponse.BodySubscribe
       End reached = end;
       if (reached != null) {
         if (reached.failure() != null) {
-          throw new IOException(reached.failure().getMessage(), reached.failure().getCause());
+          throw new Failure(reached.failure());
         }
         return false;
       } else if (buffers.hasNext()) {

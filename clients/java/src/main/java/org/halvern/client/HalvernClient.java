@@ -14,7 +14,6 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -144,7 +143,7 @@ public final class HalvernClient implements AutoCloseable {
             waits,
             queues,
             attempt -> {
-              HttpReply reply = calls.ask(gateways, "/v1/queries", attempt);
+              HttpReply reply = calls.ask(gateways, "/v1/queries", attempt, HttpReply::readAnswer);
               last.set(reply);
               return reply.isIncomplete()
                   ? Optional.of(new Answer.Incomplete(reply.body()))
@@ -177,23 +176,10 @@ public final class HalvernClient implements AutoCloseable {
   }
 
   private Optional<Answer.Incomplete> exportOnce(QueryRequest query, Path zip) {
-    return calls.ask(
-        gateways,
-        "/v1/cohorts",
-        query,
-        (status, body) -> {
-          if (status == 200) {
-            try (OutputStream file = Files.newOutputStream(zip)) {
-              body.transferTo(file);
-            }
-            return Optional.empty();
-          }
-          HttpReply reply = HttpReply.readAnswer(status, body);
-          if (!reply.isIncomplete()) {
-            throw reply.refusal();
-          }
-          return Optional.of(new Answer.Incomplete(reply.body()));
-        });
+    HttpReply reply = calls.ask(gateways, "/v1/cohorts", query, new CohortDownload(zip));
+    return reply.isIncomplete()
+        ? Optional.of(new Answer.Incomplete(reply.body()))
+        : Optional.empty();
   }
 
   public DefinitionsClient definitions() {

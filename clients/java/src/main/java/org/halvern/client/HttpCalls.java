@@ -52,8 +52,8 @@ final class HttpCalls implements AutoCloseable {
   private static final int LARGE_WRITE_BYTES = 1 << 20;
 
   /** Takes a reply of any status. */
-  interface Receiver<B, T> {
-    T receive(int status, B body) throws IOException;
+  interface Receiver {
+    HttpReply receive(int status, InputStream body) throws IOException;
   }
 
   private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -113,31 +113,29 @@ final class HttpCalls implements AutoCloseable {
   }
 
   /** Posts a query, for as long as its own timeout. The reply is a success, or incomplete. */
-  HttpReply ask(Failover nodes, String path, QueryRequest query) {
-    return post(
-        nodes,
-        path,
-        query,
-        this::answerReader,
-        (_, reply) -> {
-          if (!reply.isIncomplete()) {
-            reply.requireSuccess();
+  HttpReply ask(Failover nodes, String path, QueryRequest query, Receiver receiver) {
+    QueryAttempts attempts = new QueryAttempts(query);
+    return nodes.call(
+        query.timeout(),
+        attempts::retriesRefusal,
+        (node, untried) -> {
+          QueryRequest attempt = attempts.next();
+          HttpRequest addressed =
+              json("POST", attempt.body())
+                  .header("Accept", PackedAnswer.MEDIA_TYPE + ", */*")
+                  .timeout(attempt.timeout().plus(attempt.siteWait()).plus(GRACE))
+                  .uri(node.resolve(path))
+                  .build();
+          HttpReply reply =
+              nodes
+                  .send(
+                      addressed, head -> reader(head, receiver), SILENCE, query.timeout(), untried)
+                  .body();
+          if (reply.status() / 100 != 2 && !reply.isIncomplete()) {
+            attempts.refused();
+            throw reply.refusal();
           }
           return reply;
-        });
-  }
-
-  /** Likewise, for an answer that is streamed. The body is closed afterwards. */
-  <T> T ask(Failover nodes, String path, QueryRequest query, Receiver<InputStream, T> receiver) {
-    return post(
-        nodes,
-        path,
-        query,
-        this::watchedStream,
-        (status, body) -> {
-          try (body) {
-            return receiver.receive(status, body);
-          }
         });
   }
 
@@ -247,39 +245,11 @@ final class HttpCalls implements AutoCloseable {
   }
 
   /** The reply counts as under way until it is read, so that a node that pauses is still left. */
-  private HttpResponse.BodySubscriber<HttpReply> answerReader(HttpResponse.ResponseInfo head) {
+  private HttpResponse.BodySubscriber<HttpReply> reader(
+      HttpResponse.ResponseInfo head, Receiver receiver) {
     HttpReply.requireFinal(head);
     return new ReadingSubscriber<>(
-        new BodyStream(STALL), body -> HttpReply.readAnswer(head.statusCode(), body), executor);
-  }
-
-  private <B, T> T post(
-      Failover nodes,
-      String path,
-      QueryRequest query,
-      HttpResponse.BodyHandler<B> handler,
-      Receiver<B, T> receiver) {
-    QueryAttempts attempts = new QueryAttempts(query);
-    return nodes.call(
-        query.timeout(),
-        attempts::retriesRefusal,
-        (node, untried) -> {
-          QueryRequest attempt = attempts.next();
-          HttpRequest addressed =
-              json("POST", attempt.body())
-                  .header("Accept", PackedAnswer.MEDIA_TYPE + ", */*")
-                  .timeout(attempt.timeout().plus(attempt.siteWait()).plus(GRACE))
-                  .uri(node.resolve(path))
-                  .build();
-          HttpResponse<B> response =
-              nodes.send(addressed, handler, SILENCE, query.timeout(), untried);
-          try {
-            return receiver.receive(response.statusCode(), response.body());
-          } catch (Refusal refusal) {
-            attempts.refused();
-            throw refusal;
-          }
-        });
+        new BodyStream(STALL), body -> receiver.receive(head.statusCode(), body), executor);
   }
 
   private HttpRequest.Builder json(String method, @Nullable Object body) {

@@ -39,6 +39,10 @@ public record HttpReply(int status, JsonNode body) {
         answer = MissingNode.getInstance();
       }
       body.transferTo(OutputStream.nullOutputStream());
+      // A proxy that ends a body by closing the connection makes half of one look whole.
+      if (status == 200 && !answer.isObject()) {
+        throw new IOException("the reply was cut off");
+      }
       return new HttpReply(status, answer);
     }
   }

@@ -11,11 +11,13 @@ import org.halvern.node.Deadline;
 final class QueryAttempts {
   private final QueryRequest query;
   private final Deadline deadline;
+  private final Deadline waitEnd;
   private boolean refused;
 
   QueryAttempts(QueryRequest query) {
     this.query = query;
     this.deadline = Deadline.after(query.timeout());
+    this.waitEnd = Deadline.after(query.siteWait());
   }
 
   void refused() {
@@ -29,6 +31,7 @@ final class QueryAttempts {
 
   QueryRequest next() {
     Duration least = query.timeout().dividedBy(8).plusMillis(1);
-    return refused ? query.withTimeout(Comparators.max(deadline.left(), least)) : query;
+    QueryRequest next = query.withWait(waitEnd.left());
+    return refused ? next.withTimeout(Comparators.max(deadline.left(), least)) : next;
   }
 }

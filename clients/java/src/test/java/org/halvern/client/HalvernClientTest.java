@@ -10,9 +10,11 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +31,14 @@ import org.halvern.model.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class HalvernClientTest {
   private static final List<Event> EVENTS =
       List.of(new Event("e1", 1, false, "p1", "A", 86_400, 1.5, "U/L"), Event.retraction("e2", 2));
+
+  private static final String EMPTY_ZIP = "PK\5\6" + "\0".repeat(18);
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> bodies = new CopyOnWriteArrayList<>();
@@ -311,6 +316,70 @@ class HalvernClientTest {
       }
     }
     assertThat(halves).hasValue(1);
+  }
+
+  @Test
+  @Timeout(15)
+  void aGatewayThatFreezesInMidExportIsLeftForAnother(@TempDir Path folder) throws IOException {
+    URI frozen =
+        node(
+            exchange -> {
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write("PK".getBytes(UTF_8));
+              exchange.getResponseBody().flush();
+              Uninterruptibles.awaitUninterruptibly(testEnded);
+            },
+            _ -> Uninterruptibles.awaitUninterruptibly(testEnded));
+    try (var client = client(frozen, node(answering(200, EMPTY_ZIP)))) {
+      for (int i = 0; i < 2; i++) {
+        assertThat(client.exportCohort(QueryRequest.of("x"), folder.resolve("zip"))).isEmpty();
+        assertThat(folder.resolve("zip")).hasContent(EMPTY_ZIP);
+      }
+    }
+  }
+
+  @Test
+  void halfOfAReplyIsAskedForAgain(@TempDir Path folder) throws IOException {
+    var replies = List.of("{\"count\":4", "{\"count\":41}", "PK", EMPTY_ZIP).iterator();
+    try (var client = client(node(exchange -> reply(exchange, 200, replies.next())))) {
+      assertThat(client.query(QueryRequest.of("x")).body().path("count").asInt()).isEqualTo(41);
+      assertThat(client.exportCohort(QueryRequest.of("x"), folder.resolve("zip"))).isEmpty();
+    }
+    assertThat(folder.resolve("zip")).hasContent(EMPTY_ZIP);
+  }
+
+  @Test
+  void aFileThatCannotBeWrittenIsNoFaultOfTheGateway(@TempDir Path folder) throws IOException {
+    try (var client = client(node(answering(200, EMPTY_ZIP)))) {
+      assertThatThrownBy(() -> client.exportCohort(QueryRequest.of("x"), folder.resolve("no/zip")))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void theNextGatewayWaitsOnlyWhatIsLeft() throws IOException {
+    var waits = new CopyOnWriteArrayList<Long>();
+    HttpHandler diesInMidWait =
+        exchange -> {
+          waits.add(ClientJson.MAPPER.readTree(exchange.getRequestBody()).path("waitMs").asLong());
+          switch (waits.size()) {
+            case 1 ->
+                reply(
+                    exchange,
+                    503,
+                    "{\"status\":\"incomplete\",\"canBeFinished\":true,\"snapshot\":{\"id\":\"s\"}}");
+            case 2 -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+              exchange.close();
+            }
+            default -> reply(exchange, 200, "{\"count\":1}");
+          }
+        };
+    try (var client = client(node(diesInMidWait))) {
+      client.query(QueryRequest.of("x").withWait(Duration.ofSeconds(20)));
+    }
+    assertThat(waits.get(2)).isLessThanOrEqualTo(waits.get(1) - 999);
   }
 
   @Test

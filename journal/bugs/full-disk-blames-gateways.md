@@ -1,0 +1,8 @@
+# A full local disk was blamed on the gateways
+
+- **Found by** a model testing the clients.
+- **How it showed.** `cohort` made 27 whole exports, each in the audit trail, and then said "cannot reach any gateway".
+- **Cause.** The download was written inside an attempt, and every I/O error there counted as the node's.
+- **Fix.** A body that does not arrive fails with a type of its own. `CohortDownload` takes every other I/O error for a local one, which names the folder and is not tried again.
+- **Cost.** None.
+- **Test.** `HalvernClientTest.aFileThatCannotBeWrittenIsNoFaultOfTheGateway`.

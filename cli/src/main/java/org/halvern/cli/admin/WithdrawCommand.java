@@ -14,6 +14,8 @@ import org.halvern.cli.common.InputFiles;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.WithdrawalsClient;
 import org.halvern.client.WithdrawalsClient.Erasure;
+import org.halvern.formats.table.CellText;
+import org.halvern.formats.table.WrittenIds;
 import org.halvern.model.Refusal;
 import org.halvern.model.Texts;
 import org.halvern.model.Withdrawals;
@@ -37,7 +39,7 @@ public final class WithdrawCommand extends LedgerCommand {
 
   /** An unknown pseudonym is no error, so a table read as a list would withdraw nobody. */
   private static final CharMatcher OF_A_TABLE =
-      CharMatcher.anyOf("\",;").or(CharMatcher.javaIsoControl());
+      CharMatcher.anyOf("\",;|").or(CharMatcher.javaIsoControl());
 
   @Option(
       names = "--erase",
@@ -132,14 +134,31 @@ public final class WithdrawCommand extends LedgerCommand {
             .map(Texts::normalName)
             .toList();
     for (int line = 0; line < lines.size(); line++) {
-      if (OF_A_TABLE.matchesAnyOf(lines.get(line))) {
+      String problem = problemOf(lines.get(line));
+      if (problem != null) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT,
-            ("%s, line %d: give one pseudonym on each line, with no quotes and no other columns."
-                    + " One that has a quote, comma or semicolon can be given as an argument")
-                .formatted(file, line + 1));
+            "%s, line %d: %s. One that answers list just so can be given as an argument"
+                .formatted(file, line + 1, problem));
       }
     }
     return lines.stream().filter(line -> !line.isEmpty());
+  }
+
+  private static @Nullable String problemOf(String line) {
+    if (OF_A_TABLE.matchesAnyOf(line)) {
+      return "give one pseudonym on each line, with no quotes and no other columns";
+    } else if (!line.isEmpty() && CellText.meansNothing(line)) {
+      return "the pseudonym is missing";
+    }
+    String id = WrittenIds.read(line, null);
+    if (id == null) {
+      return "the pseudonym " + WrittenIds.problemOf(line, null);
+    }
+    // Event files and FHIR keep such an id as it is, so a guess could erase a stranger.
+    return id.equals(line)
+        ? null
+        : "the pseudonym is written as a number, which a table's load reads as %s; export the column as text"
+            .formatted(id);
   }
 }

@@ -76,24 +76,9 @@ public abstract class Row {
   /** An identifier or code, which need not be a number, but may have been taken for one. */
   public final String key(String column) {
     String text = text(column);
-    if (text.indexOf('\uFFFD') >= 0) {
-      throw bad(column, column + " is not text; export the column as text or a whole number");
-    }
-    if (CellText.isSpreadsheetError(text)) {
-      throw bad(column, column + " is a spreadsheet's error; mend the cell and export it again");
-    }
-    if (WrittenIds.mayBeGrouped(text, notation.decimalMark())) {
-      throw bad(
-          column,
-          column
-              + " could have decimals or thousands; export the column as text or a whole number");
-    }
-    String id = WrittenIds.parse(text);
+    String id = WrittenIds.read(text, notation.decimalMark());
     if (id == null) {
-      throw bad(
-          column,
-          column
-              + " was rounded by a spreadsheet or as a floating-point number; export the column as text");
+      throw bad(column, column + " " + WrittenIds.problemOf(text, notation.decimalMark()));
     }
     return id;
   }

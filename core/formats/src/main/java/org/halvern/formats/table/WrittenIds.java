@@ -1,5 +1,7 @@
 package org.halvern.formats.table;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -7,7 +9,7 @@ import org.halvern.formats.Notation.DecimalMark;
 import org.jspecify.annotations.Nullable;
 
 /** Ids that a data frame, a database or a spreadsheet has taken for numbers. */
-final class WrittenIds {
+public final class WrittenIds {
   private static final Pattern WITH_ZEROS = Pattern.compile("(-?\\d+)[.,](0+)");
 
   private static final Pattern GROUPED = Pattern.compile("-?[1-9]\\d{0,2}[.,]000");
@@ -23,6 +25,31 @@ final class WrittenIds {
   private static final int MAX_SHORT_DIGITS = 5;
 
   private WrittenIds() {}
+
+  /**
+   * The id that a table's trimmed cell stands for, or null if it has a {@link #problemOf problem}.
+   */
+  public static @Nullable String read(String text, @Nullable DecimalMark stated) {
+    return flawOf(text, stated) == null ? parse(text) : null;
+  }
+
+  /** Why {@link #read} gave null, as the rest of a sentence. */
+  public static String problemOf(String text, @Nullable DecimalMark stated) {
+    return requireNonNullElse(
+        flawOf(text, stated),
+        "was rounded by a spreadsheet or as a floating-point number; export the column as text");
+  }
+
+  private static @Nullable String flawOf(String text, @Nullable DecimalMark stated) {
+    if (text.indexOf('\uFFFD') >= 0) {
+      return "is not text; export the column as text or a whole number";
+    } else if (CellText.isSpreadsheetError(text)) {
+      return "is a spreadsheet's error; mend the cell and export it again";
+    }
+    return mayBeGrouped(text, stated)
+        ? "could have decimals or thousands; export the column as text or a whole number"
+        : null;
+  }
 
   /** The id that trimmed text stands for, or null if it may have been rounded. */
   static @Nullable String parse(String text) {

@@ -400,7 +400,13 @@ final class FhirRefreshTest {
     Path old = delta(1, potassium("k1", 1, "p1", 7.1));
     sites.load(old).succeeded();
     sites
-        .load(delta(2, potassium("k2", 1, "p2", 4)), "--source", "new", "--instead-of", "fhir")
+        .load(
+            delta(2, potassium("k2", 1, "p2", 4)),
+            "--source",
+            "new",
+            "--instead-of",
+            "fhir",
+            "--yes")
         .succeeded();
     assertThat(sites.load(old, "--source", "new").expect(2).err()).contains("older");
   }
@@ -449,7 +455,9 @@ final class FhirRefreshTest {
     sites.load(export(patient("p1", 1, "")), "--replace").succeeded();
     sites.load(whole(0, patient("p1", 1, "")), "--replace").succeeded();
     sites.load(old).expect(2);
-    sites.load(export(kept), "--source", "new", "--instead-of", "fhir").succeeded();
+    sites
+        .load(export(patient("p1", 1, ""), kept), "--source", "new", "--instead-of", "fhir")
+        .succeeded();
     sites.load(old, "--source", "new").expect(2);
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0");
   }

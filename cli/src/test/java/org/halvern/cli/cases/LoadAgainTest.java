@@ -70,7 +70,8 @@ final class LoadAgainTest {
     load("omop", cutShort, "--replace", "--yes").succeeded();
     assertThat(values("omop")).containsExactly("o1 7.4");
 
-    load("omop", second, "--source", "next", "--instead-of", "omop").succeeded();
+    load("omop", second, "--source", "next", "--instead-of", "omop").expect(2);
+    load("omop", second, "--source", "next", "--instead-of", "omop", "--yes").succeeded();
     assertThat(values("omop")).isEmpty();
   }
 

@@ -193,7 +193,7 @@ final class RecordsStory extends RefreshStory {
     if (run.exitCode() != 0) {
       boolean isAtCorrection = oracle.mayStopAtCorrection() && run.err().contains("correct");
       boolean looksPartial =
-          words.contains("--replace")
+          (words.contains("--replace") || words.contains("--instead-of"))
               && run.err().matches("(?s).*(would leave|only what changed).*");
       boolean isAmbiguous = records.ambiguities().stream().anyMatch(run.err()::contains);
       assertThat(isAtCorrection || looksPartial || isAmbiguous)

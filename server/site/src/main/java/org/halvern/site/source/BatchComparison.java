@@ -299,7 +299,7 @@ final class BatchComparison {
 
   private void add(Event event) {
     newEvents.add(event);
-    if (!event.deleted() && request.replaces()) {
+    if (!event.deleted() && request.removesRows()) {
       findings.newByTable.addTo(Differences.tableOf(event), 1);
     }
     if (!event.deleted() && request.replacesLegacy()) {

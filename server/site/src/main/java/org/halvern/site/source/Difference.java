@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -25,7 +24,6 @@ import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.ControlRow;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.LeftRow;
-import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Background;
@@ -177,10 +175,11 @@ public final class Difference implements Closeable {
           own.retractions().where(inTables().negate()).where(Difference::isOldMemo),
           _ -> true,
           lose);
-      requireHalfOfEachTable();
+      Shrinkage.checkReplaced(request, findings, removedByTable);
       unkeptTables = KeptTables.unkeptAfter(request, shared.stored(), shared.kept());
     }
     findings.doubledTransfers.check(request);
+    Shrinkage.checkEmptied(request, findings, shared.stored(), Objects.requireNonNull(gone));
   }
 
   /** Releases 0.2 and 0.3 stored rows that told later deltas what a load had known. */
@@ -362,29 +361,6 @@ public final class Difference implements Closeable {
 
   private void charge() {
     holds.accept(storedBytes + visitBytes + findings.heapBytes() + request.stops().heapBytes());
-  }
-
-  private void requireHalfOfEachTable() {
-    List<String> shrunk = new ArrayList<>();
-    for (var gone : removedByTable) {
-      long kept = findings.keptByTable.get(gone.key);
-      long after = kept + findings.newByTable.get(gone.key);
-      if (2 * after < kept + gone.value) {
-        shrunk.add(
-            String.format(
-                Locale.ROOT,
-                "%s with %,d of its %,d events",
-                gone.key.isEmpty() ? "the source " + request.name() : gone.key,
-                after,
-                kept + gone.value));
-      }
-    }
-    if (!shrunk.isEmpty() && request.order().mode() == LoadOrder.Mode.REPLACE) {
-      request.stop(
-          ("at site %s, --replace would leave %s. If this load is whole, run it again with --yes;"
-                  + " if it is only a part, give --add in place of --replace")
-              .formatted(request.site(), String.join(", ", shrunk.stream().sorted().toList())));
-    }
   }
 
   /** Passes on the source's rows that the load has neither kept nor overtaken. */

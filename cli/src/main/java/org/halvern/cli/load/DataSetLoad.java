@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.client.HalvernClient;
@@ -52,7 +53,14 @@ record DataSetLoad(
     String source = options.sourceOf(data);
     String replaced = options.insteadOf();
     // Asking each site finds a wrong name or token before the long read.
-    sites.forEach(site -> new SiteSource(client, site, source).state());
+    SiteSource.State first =
+        sites.stream()
+            .map(site -> new SiteSource(client, site, source).state())
+            .toList()
+            .getFirst();
+    var remembered =
+        new RememberedIds(keptFolder, new SiteSource(client, sites.getFirst(), source), err);
+    PatientIds said = deal ? PatientIds.NETWORK : options.idsOf(remembered);
     Map<String, String> replacedNotes =
         replaced == null
             ? Map.of()
@@ -70,26 +78,33 @@ record DataSetLoad(
                     Strings.nullToEmpty(replaced),
                     kept)));
       }
-      PatientIds choice = idsOf(shares.getFirst());
+      // Another load may have changed it while this one waited for the folder.
+      SiteSource.State now = shares.getFirst().before();
+      PatientIds choice = deal || options.saysIds() || now.ids() == first.ids() ? said : now.ids();
       kept.noteIds(choice, sites.getFirst());
-      PatientIdCheck ids = closer.register(new PatientIdCheck(client, sites.getFirst(), choice));
+      var renaming = Renaming.of(shares.getFirst().source(), replaced, choice);
+      PatientIdCheck ids =
+          closer.register(new PatientIdCheck(client, sites.getFirst(), choice, renaming));
+      Function<Intake, LoadOrder> order = read -> orderFor(data, read, choice, kept);
       Intake intake;
       try {
-        String dealing = sites.size() == 1 ? "" : seed + " " + sites;
         Predicate<String> isErased =
             SourceOptions.kindOf(data) == LoadOrder.Kind.RESOURCES
                 ? kept.purge(new WithdrawalsClient(client).erasedAt(sites.getFirst()))
                 : Terms.NOBODY;
-        RowStore rows = kept.begin(shares, options.mode(), data.format(), dealing);
+        RowStore rows = kept.begin(shares, options.mode(), data.format(), seed);
         if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
           rows.takePlaceOf(replacedNotes);
         }
-        intake = read(data, notation, visitFile, shares, ids, rows, isErased);
+        intake = read(data, notation, visitFile, shares, ids, rows, isErased, order);
         kept.propose(intake.declared().tables());
       } catch (Refusal refusal) {
         throw JointSave.adding(refusal, JointSave.NOTHING_SAVED);
       }
-      List<LoadReport> loaded = save(orderFor(data, intake), shares, ids, kept);
+      List<LoadReport> loaded = save(order.apply(intake), shares, ids, kept);
+      if (!deal) {
+        remembered.remember(choice);
+      }
       var report = new DataSetReport(intake, out);
       report.printRows(data);
       report.printSites(sites, seed, source, loaded);
@@ -113,7 +128,7 @@ record DataSetLoad(
             shares.forEach(SiteShare::requireSameCorrections);
           }
         };
-    var save = new JointSave(shares, kept.areSitesApart(), out, err);
+    var save = new JointSave(shares, kept.areSitesApart(), ids::stops, out, err);
     try {
       List<LoadReport> loaded = save.save(order, lastCheck);
       kept.confirm();
@@ -129,18 +144,6 @@ record DataSetLoad(
     return KeptSource.pathOf(keptFolder, deal ? null : sites.getFirst(), source);
   }
 
-  /**
-   * What the user has said, now or in an earlier load of the source or of that which it replaces.
-   */
-  private PatientIds idsOf(SiteShare share) {
-    PatientIds said = deal ? PatientIds.NETWORK : options.patientIds();
-    said = said == PatientIds.UNSAID ? share.ids() : said;
-    String replaced = options.insteadOf();
-    return said == PatientIds.UNSAID && replaced != null
-        ? new SiteSource(client, sites.getFirst(), replaced).state().ids()
-        : said;
-  }
-
   private Intake read(
       DataSet data,
       Notation notation,
@@ -148,7 +151,8 @@ record DataSetLoad(
       List<SiteShare> shares,
       PatientIdCheck ids,
       RowStore rows,
-      Predicate<String> isErased)
+      Predicate<String> isErased,
+      Function<Intake, LoadOrder> order)
       throws IOException {
     List<List<EventSink>> sinks = new ArrayList<>();
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
@@ -168,7 +172,7 @@ record DataSetLoad(
         intake.visitMap().read(visitFile, notation);
       }
       if (shares.size() <= JointSave.SITES_AT_ONCE) {
-        intake.whenRead(() -> shares.forEach(share -> share.startLoad(orderFor(data, intake))));
+        intake.whenRead(() -> shares.forEach(share -> share.startLoad(order.apply(intake))));
       }
       data.read(notation, intake);
       ids.ask();
@@ -179,8 +183,8 @@ record DataSetLoad(
     }
   }
 
-  private LoadOrder orderFor(DataSet data, Intake intake) {
-    LoadOrder order = options.orderFor(data, intake.declared());
+  private LoadOrder orderFor(DataSet data, Intake intake, PatientIds choice, KeptSource kept) {
+    LoadOrder order = options.orderFor(data, intake.declared(), choice).withStops(kept.stops());
     return deal ? order.with(PatientIds.NETWORK) : order;
   }
 }

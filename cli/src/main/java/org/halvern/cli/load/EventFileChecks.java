@@ -22,6 +22,7 @@ final class EventFileChecks implements Closeable {
   private final long future = Times.startOfFuture(Instant.now().getEpochSecond());
   private final PatientIdCheck ids;
   private final Set<String> remarks;
+  private final boolean needsGateway;
   private boolean comparesIds = true;
   private String lastPatient = "";
   private long futureRows;
@@ -29,11 +30,17 @@ final class EventFileChecks implements Closeable {
   /**
    * @param remarks is given the lines that the user should read
    */
-  EventFileChecks(HalvernClient gateways, String site, PatientIds choice, Set<String> remarks) {
+  EventFileChecks(
+      HalvernClient gateways,
+      String site,
+      PatientIds choice,
+      Renaming renaming,
+      Set<String> remarks) {
     // An event file's ids are the network's pseudonyms unless the user says otherwise.
     ids =
         new PatientIdCheck(
-            gateways, site, choice == PatientIds.LOCAL ? choice : PatientIds.NETWORK);
+            gateways, site, choice == PatientIds.LOCAL ? choice : PatientIds.NETWORK, renaming);
+    needsGateway = renaming.isPossible();
     this.remarks = remarks;
   }
 
@@ -69,7 +76,7 @@ final class EventFileChecks implements Closeable {
         step.run();
       }
     } catch (Refusal refusal) {
-      if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+      if (needsGateway || refusal.kind() != Refusal.Kind.UNAVAILABLE) {
         throw refusal;
       }
       comparesIds = false;

@@ -41,6 +41,7 @@ import org.halvern.model.Refusal;
 record EventFileLoad(
     HalvernClient client,
     HalvernClient gateways,
+    Path keptFolder,
     String site,
     SourceOptions options,
     Notation notation,
@@ -64,7 +65,14 @@ record EventFileLoad(
       String source = named == null ? nameOf(readable.getFirst().path) : named;
       String names = files.stream().map(Path::toString).collect(Collectors.joining(", "));
       Set<String> remarks = new LinkedHashSet<>();
-      LoadReport report = save(readable, names, source, remarks);
+      var remembered = new RememberedIds(keptFolder, new SiteSource(client, site, source), err);
+      PatientIds ids = named == null ? PatientIds.UNSAID : options.idsOf(remembered);
+      Renaming renaming =
+          named == null
+              ? Renaming.none()
+              : Renaming.of(remembered.source(), options.insteadOf(), ids);
+      LoadReport report = save(readable, names, source, ids, renaming, remarks);
+      remembered.remember(ids);
       remarks.forEach(remark -> err.println(printable(remark)));
       var stops = new StopList();
       stops.add(report.stops());
@@ -95,23 +103,25 @@ record EventFileLoad(
     return "file-" + hash.substring(0, NAME_HEX_DIGITS);
   }
 
-  private LoadReport save(List<NamedFile> files, String names, String source, Set<String> remarks)
+  private LoadReport save(
+      List<NamedFile> files,
+      String names,
+      String source,
+      PatientIds ids,
+      Renaming renaming,
+      Set<String> remarks)
       throws IOException {
     long size = 0;
     for (NamedFile file : files) {
       size += Files.size(file.path);
     }
     var shown = new AtomicLong();
-    PatientIds ids =
-        options.source() == null
-            ? PatientIds.UNSAID
-            : options.idsOf(new SiteSource(client, site, source));
     try (var progress = ProgressDisplay.ofBytes(err, "Loading", size)) {
       BodyWriter body =
           stream -> {
             progress.add(-shown.getAndSet(0)); // A retry starts again.
             remarks.clear();
-            try (var checks = new EventFileChecks(gateways, site, ids, remarks)) {
+            try (var checks = new EventFileChecks(gateways, site, ids, renaming, remarks)) {
               send(
                   files,
                   source,
@@ -125,7 +135,11 @@ record EventFileLoad(
           };
       if (options.source() != null) {
         var named = new SiteSource(client, site, source);
-        LoadOrder order = options.orderForEventFiles();
+        if (renaming.isPossible()) {
+          // The order goes first, and has the stops.
+          body.writeTo(OutputStream.nullOutputStream());
+        }
+        LoadOrder order = options.orderForEventFiles(ids).withStops(renaming.stops());
         // Only the first reply has the stops, and a load that is held gets that before it counts.
         return order.confirmed() ? named.load(order, body, () -> {}) : named.load(order, body);
       }

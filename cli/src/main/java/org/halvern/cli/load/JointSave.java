@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HeldLoad;
@@ -45,6 +46,7 @@ final class JointSave {
 
   private final List<SiteShare> shares;
   private final boolean areSitesApart;
+  private final Supplier<List<String>> lateStops;
   private final PrintWriter out;
   private final PrintWriter err;
   private final Map<SiteShare, HeldLoad> held = new ConcurrentHashMap<>();
@@ -62,8 +64,15 @@ final class JointSave {
 
   /**
    * @param areSitesApart whether some have saved an earlier load that others lack
+   * @param lateStops the command's own, which it finds only after it has sent the order
    */
-  JointSave(List<SiteShare> shares, boolean areSitesApart, PrintWriter out, PrintWriter err) {
+  JointSave(
+      List<SiteShare> shares,
+      boolean areSitesApart,
+      Supplier<List<String>> lateStops,
+      PrintWriter out,
+      PrintWriter err) {
+    this.lateStops = lateStops;
     this.areSitesApart = areSitesApart;
     this.shares = shares;
     this.out = out;
@@ -230,6 +239,7 @@ final class JointSave {
 
   private StopList stopsWhenCompared() {
     var stops = new StopList();
+    stops.add(lateStops.get());
     for (SiteShare share : shares) {
       HeldLoad load = held.get(share);
       if (load != null) {

@@ -2,7 +2,9 @@ package org.halvern.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.halvern.client.SiteSource;
 import org.halvern.client.SiteSource.State;
@@ -56,6 +59,7 @@ final class KeptSource implements Closeable {
   private Map<String, String> lastNotes = Map.of();
   private @Nullable RowStore store;
   private boolean mayCount;
+  private List<String> restored = List.of();
 
   /** Waits for any other command that has it. */
   KeptSource(Path path, PrintWriter err) throws IOException {
@@ -120,9 +124,11 @@ final class KeptSource implements Closeable {
    * Begins a load, after the last one that any site has. Refuses a delta that no kept rows explain.
    *
    * @param shares with the state that each site gave while this had the folder
-   * @param deal changes whenever rows would go to other sites
    */
-  RowStore begin(List<SiteShare> shares, Mode mode, String format, String deal) throws IOException {
+  RowStore begin(List<SiteShare> shares, Mode mode, String format, int seed) throws IOException {
+    // It changes whenever rows would go to other sites.
+    String deal =
+        shares.size() == 1 ? "" : seed + " " + shares.stream().map(SiteShare::site).toList();
     shares.forEach(share -> sites.put(share.source(), share.before()));
     long newest = folder.newest(sites.values().stream().map(State::change).toList());
     RowStore kept = folder.open(newest);
@@ -130,6 +136,12 @@ final class KeptSource implements Closeable {
     lastNotes = Map.copyOf(kept.notes());
     List<SiteSource> strangers = new ArrayList<>(sites.keySet());
     strangers.removeIf(site -> isKnown(site, kept));
+    boolean isConfirmed = folder.isConfirmed(newest);
+    restored =
+        sites.keySet().stream()
+            .filter(site -> !strangers.contains(site) && hasLost(site, newest, isConfirmed))
+            .map(SiteSource::site)
+            .toList();
     String keptFormat = kept.notes().getOrDefault(FORMAT, format);
     boolean isHeld = sites.values().stream().anyMatch(State::holdsRows);
     if (isHeld && mode != Mode.REPLACE && !strangers.isEmpty()) {
@@ -183,6 +195,61 @@ final class KeptSource implements Closeable {
     }
     return state.generation() == 0
         || Long.toString(state.generation()).equals(kept.notes().get(EMPTY_AT + site.site()));
+  }
+
+  /** A site that was added, or that failed to save its share, has lost nothing. */
+  private boolean hasLost(SiteSource site, long newest, boolean isConfirmed) {
+    State state = requireNonNull(sites.get(site));
+    String followed = lastNotes.get(GENERATION_AT + site.site());
+    return followed != null
+        && state.change() != newest
+        && (isConfirmed || state.generation() < Long.parseLong(followed));
+  }
+
+  /**
+   * Where the kept rows have outlived corrections. To be asked once the load's tables are known.
+   */
+  List<String> stops() {
+    List<String> stops = new ArrayList<>();
+    // A whole extract owes nothing to the kept rows, but may now be dealt otherwise.
+    for (String site : store().isAfresh() && sites.size() == 1 ? List.<String>of() : restored) {
+      stops.add(
+          ("site %s has lost loads of this source, as after a restore. This load would not give it"
+                  + " the rows that it had then, so corrections that are sent again could miss theirs."
+                  + " %sWith --yes, it gets the newest rows that %s has. Then repeat no older load, and make"
+                  + " each correction since the backup anew, from a fresh export")
+              .formatted(
+                  site,
+                  sites.size() == 1
+                      ? "Load a whole extract from before those corrections with --replace, and then all that followed it, in order. "
+                      : "",
+                  path));
+    }
+    Set<String> gone = sitesIn(lastNotes);
+    gone.addAll(sitesIn(requireNonNullElse(store().replacedNotes(), Map.of())));
+    sites.keySet().forEach(site -> gone.remove(site.site()));
+    for (String site : gone) {
+      stops.add(
+          ("these rows were dealt to site %s too, which has left with its corrections. This load"
+                  + " gives its rows to the other sites, also those that were retracted or corrected"
+                  + " there. Give --yes, and make those corrections anew, from fresh exports")
+              .formatted(site));
+    }
+    return stops;
+  }
+
+  private static Set<String> sitesIn(Map<String, String> notes) {
+    String deal = notes.getOrDefault(DEAL, "");
+    return deal.isEmpty()
+        ? new TreeSet<>()
+        : new TreeSet<>(
+            Splitter.on(", ")
+                .splitToList(deal.substring(deal.indexOf('[') + 1, deal.length() - 1)));
+  }
+
+  /** Whether the last load that was acknowledged had them. */
+  boolean hadLocalIds() throws IOException {
+    return !folder.notesOf(folder.newest(List.of())).getOrDefault(ID_PREFIX, "").isEmpty();
   }
 
   private Refusal withoutRows(SiteSource site) {

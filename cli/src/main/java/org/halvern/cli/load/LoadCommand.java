@@ -76,7 +76,15 @@ public final class LoadCommand extends HalvernCommand {
           new DataSetLoad(
               client, cluster.directory().sourcesDir(), sites, deal, seed, source, out(), err());
       var eventFiles =
-          new EventFileLoad(client, hasty, site, source, written.notation(), out(), err());
+          new EventFileLoad(
+              client,
+              hasty,
+              cluster.directory().sourcesDir(),
+              site,
+              source,
+              written.notation(),
+              out(),
+              err());
       var purge = new KeptRowsPurge(client, cluster.directory().sourcesDir(), sites.getFirst());
       purge.run();
       for (Input input : source.isOneVersion() ? inputs.subList(0, 1) : inputs) {

@@ -39,6 +39,7 @@ final class PatientIdCheck implements Closeable {
   private final HalvernClient client;
   private final String site;
   private final PatientIds choice;
+  private final Renaming renaming;
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
 
   /** Hashes of the ids in those lines. */
@@ -52,7 +53,8 @@ final class PatientIdCheck implements Closeable {
   /**
    * @param choice what the user has said, now or in an earlier load of the source
    */
-  PatientIdCheck(HalvernClient client, String site, PatientIds choice) {
+  PatientIdCheck(HalvernClient client, String site, PatientIds choice, Renaming renaming) {
+    this.renaming = renaming;
     this.client = client;
     this.site = site;
     this.choice = choice;
@@ -75,7 +77,8 @@ final class PatientIdCheck implements Closeable {
   }
 
   synchronized void note(String patient) {
-    if (choice == PatientIds.LOCAL || !noted.add(HASH.hashUnencodedChars(patient).asLong())) {
+    if ((choice == PatientIds.LOCAL && !renaming.isPossible())
+        || !noted.add(HASH.hashUnencodedChars(patient).asLong())) {
       return;
     }
     lines.writeBytes((patient + "\n").getBytes(UTF_8));
@@ -86,7 +89,7 @@ final class PatientIdCheck implements Closeable {
 
   /** Asks about the ids noted since it last did, and refuses as the answer demands. */
   synchronized void ask() {
-    if (noted.size() < FEWEST_IDS) {
+    if (noted.size() < FEWEST_IDS && !renaming.isPossible()) {
       return;
     }
     ask(lines::writeTo);
@@ -98,6 +101,10 @@ final class PatientIdCheck implements Closeable {
     askedSizes.add(lines.size());
     lines.reset();
     noted.clear();
+  }
+
+  List<String> stops() {
+    return renaming.stops();
   }
 
   /** Repeats every question. */
@@ -116,7 +123,12 @@ final class PatientIdCheck implements Closeable {
 
   private void ask(BodyWriter ids) {
     JsonNode answer =
-        client.uploadToGateway("/v1/sites/" + site + "/shared-ids", "text/plain", ids);
+        client.uploadToGateway(
+            "/v1/sites/" + site + "/shared-ids" + renaming.query(), "text/plain", ids);
+    renaming.note(answer);
+    if (choice == PatientIds.LOCAL) {
+      return;
+    }
     if (answer.path("otherLetterCase").asBoolean()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,

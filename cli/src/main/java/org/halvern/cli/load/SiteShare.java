@@ -83,11 +83,6 @@ final class SiteShare implements Closeable {
     }
   }
 
-  /** The choice that the source remembers. */
-  LoadOrder.PatientIds ids() {
-    return before.ids();
-  }
-
   /**
    * A sink for each share, for one thread at a time.
    *

@@ -1,10 +1,10 @@
 package org.halvern.cli.load;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
-import org.halvern.client.SiteSource;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
 import org.halvern.formats.dataset.KnownCorrections;
@@ -114,31 +114,34 @@ final class SourceOptions {
     return source == null ? data.format().toLowerCase(Locale.ROOT) : source;
   }
 
-  LoadOrder orderForEventFiles() {
-    return order(LoadOrder.Kind.EVENTS, new Declared());
+  LoadOrder orderForEventFiles(PatientIds choice) {
+    return order(LoadOrder.Kind.EVENTS, new Declared(), choice);
   }
 
-  LoadOrder orderFor(DataSet data, Declared declared) {
-    return order(kindOf(data), declared);
+  LoadOrder orderFor(DataSet data, Declared declared, PatientIds choice) {
+    return order(kindOf(data), declared, choice);
   }
 
   static LoadOrder.Kind kindOf(DataSet data) {
     return data.format().equals("FHIR") ? LoadOrder.Kind.RESOURCES : LoadOrder.Kind.TABLES;
   }
 
-  private LoadOrder order(LoadOrder.Kind kind, Declared declared) {
+  private LoadOrder order(LoadOrder.Kind kind, Declared declared, PatientIds choice) {
     List<String> stops = new ArrayList<>(declared.stops());
-    if (replace && !declared.errors().isEmpty()) {
+    if (isOneVersion() && !declared.errors().isEmpty()) {
       stops.add(
-          "%s%n--replace would remove whatever the export lacks for that reason; if it is to, run it again with --yes"
-              .formatted(String.join(System.lineSeparator(), declared.errors())));
+          "%s%n%s would remove whatever the export lacks for that reason; if it is to, run it again with --yes"
+              .formatted(
+                  String.join(System.lineSeparator(), declared.errors()),
+                  replace ? "--replace" : "--instead-of"));
     }
     return new LoadOrder(
         kind,
         mode(),
         insteadOf == null ? "" : insteadOf,
         yes,
-        patientIds(),
+        // To a site, "network" also means that the user has just said so.
+        choice == PatientIds.LOCAL ? choice : patientIds(),
         List.copyOf(declared.tables()),
         declared.successors(),
         KeptRows.NONE,
@@ -147,14 +150,16 @@ final class SourceOptions {
   }
 
   /** What the user has said, now or in an earlier load of the source or of the one it replaces. */
-  PatientIds idsOf(SiteSource loaded) {
-    PatientIds said = patientIds() == PatientIds.UNSAID ? loaded.state().ids() : patientIds();
-    return said == PatientIds.UNSAID && insteadOf != null
-        ? new SiteSource(loaded.client(), loaded.site(), insteadOf).state().ids()
-        : said;
+  PatientIds idsOf(RememberedIds loaded) throws IOException {
+    PatientIds said = patientIds() == PatientIds.UNSAID ? loaded.choice() : patientIds();
+    return said == PatientIds.UNSAID && insteadOf != null ? loaded.of(insteadOf).choice() : said;
   }
 
-  PatientIds patientIds() {
+  boolean saysIds() {
+    return ids != null;
+  }
+
+  private PatientIds patientIds() {
     return switch (ids) {
       case null -> PatientIds.UNSAID;
       case "network" -> PatientIds.NETWORK;

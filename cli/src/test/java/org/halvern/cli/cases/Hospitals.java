@@ -43,6 +43,22 @@ final class Hospitals implements AutoCloseable {
     client = cluster.client();
   }
 
+  void retire(String site) throws IOException {
+    cluster.retire(site);
+    names.remove(site);
+  }
+
+  /** Of site a. */
+  Path backUp() {
+    Path backup = folder.resolve(inputs++ + ".zip");
+    run("backup", "--site", "a", backup).succeeded();
+    return backup;
+  }
+
+  void restore(Path backup) throws IOException {
+    cluster.restore("a", backup);
+  }
+
   Path clusterFolder() {
     return folder.resolve("cluster");
   }

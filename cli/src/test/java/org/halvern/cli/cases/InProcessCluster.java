@@ -2,12 +2,16 @@ package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.halvern.cli.Run;
 import org.halvern.cli.cluster.Bootstrap;
 import org.halvern.cli.cluster.NodeMain;
@@ -30,7 +34,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   private final ClusterDirectory directory;
-  private final List<Node> nodes = new ArrayList<>();
+  private final SequencedMap<String, Node> nodes = new LinkedHashMap<>();
 
   InProcessCluster(Path folder, List<String> sites) throws IOException {
     directory = LoopbackLayout.create(folder, sites, 1, 1, 1);
@@ -46,7 +50,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   private void start(NodeConfig node) throws IOException {
-    nodes.add(NodeMain.start(directory, node.name()));
+    nodes.put(node.name(), NodeMain.start(directory, node.name()));
     Path pidFile = PidFile.of(directory, node.name()).path();
     Files.createDirectories(pidFile.getParent());
     Files.createSymbolicLink(pidFile, heldPidFile());
@@ -57,6 +61,28 @@ final class InProcessCluster implements AutoCloseable {
     SiteLayout.addOnThisMachine(directory, site, 1);
     start(directory.readConfig().replicas(site).getFirst());
     run(List.of("add-site", "--site", site)).succeeded();
+  }
+
+  private NodeConfig stop(String site) throws IOException {
+    NodeConfig node = directory.readConfig().replicas(site).getFirst();
+    nodes.remove(node.name()).close();
+    Files.delete(PidFile.of(directory, node.name()).path());
+    return node;
+  }
+
+  void retire(String site) throws IOException {
+    var _ = stop(site);
+    run(List.of("retire-site", "--site", site, "--yes", "--drain", "0")).succeeded();
+  }
+
+  /** The site loses its disk, and all that came after the backup. */
+  void restore(String site, Path backup) throws IOException {
+    NodeConfig node = stop(site);
+    MoreFiles.deleteDirectoryContents(dataDirOf(site), RecursiveDeleteOption.ALLOW_INSECURE);
+    run(List.of("restore", "--site", site), backup).succeeded();
+    start(node);
+    run(List.of("accept-loss", "--site", site)).succeeded();
+    run(List.of("status", "--wait", "30")).succeeded();
   }
 
   /** Runs a command with this cluster's {@code --dir}. */
@@ -77,7 +103,7 @@ final class InProcessCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.reversed().forEach(Node::close);
+    nodes.reversed().values().forEach(Node::close);
   }
 
   /** Commands take a node for stopped unless another process than theirs locks its pid file. */

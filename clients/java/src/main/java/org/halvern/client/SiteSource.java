@@ -53,6 +53,16 @@ public record SiteSource(HalvernClient client, String site, String name) {
     SourceNames.check(name);
   }
 
+  /** Another source of the same site. */
+  public SiteSource sibling(String other) {
+    return new SiteSource(client, site, other);
+  }
+
+  /** The sources whose events the site holds, or has yet to erase. */
+  public List<String> namesAtSite() {
+    return ClientJson.strings(client.callSite(site, "GET", "/v1/sources", null).path("sources"));
+  }
+
   public State state() {
     return ClientJson.MAPPER.convertValue(
         client.callSite(site, "GET", path() + "?kept", null), State.class);

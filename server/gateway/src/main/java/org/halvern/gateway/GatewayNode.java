@@ -70,7 +70,12 @@ public final class GatewayNode {
             ledger.blurKeys(),
             FlowSettings.defaults(HeapShare.GATEWAY_QUERIES.bytes()));
     gateway.serveCodes(ledger, vocabularies, census);
-    new SharedIdsRoute(ledger.snapshots(), directories, ledger.audit(), gateway.memory)
+    new SharedIdsRoute(
+            ledger.snapshots(),
+            directories,
+            ledger::newestWithdrawals,
+            ledger.audit(),
+            gateway.memory)
         .addTo(node.http());
     new DefinitionRoutes(gateway.coordinator, ledger.definitions(), gateway.memory)
         .addTo(node.http());

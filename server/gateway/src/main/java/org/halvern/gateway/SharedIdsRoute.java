@@ -15,9 +15,14 @@ import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
 import org.halvern.ledger.Directories;
@@ -27,6 +32,7 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Ranges;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -54,6 +60,7 @@ final class SharedIdsRoute {
 
   private final Snapshots snapshots;
   private final Directories directories;
+  private final Supplier<Withdrawals> withdrawals;
   private final AuditTrail audit;
 
   private final MemoryBudget memory;
@@ -62,37 +69,62 @@ final class SharedIdsRoute {
   private final Semaphore turn = new Semaphore(1, true);
 
   SharedIdsRoute(
-      Snapshots snapshots, Directories directories, AuditTrail audit, MemoryBudget memory) {
+      Snapshots snapshots,
+      Directories directories,
+      Supplier<Withdrawals> withdrawals,
+      AuditTrail audit,
+      MemoryBudget memory) {
     this.memory = memory;
     this.snapshots = snapshots;
     this.directories = directories;
+    this.withdrawals = withdrawals;
     this.audit = audit;
   }
 
   void addTo(HttpServer http) {
-    http.post("/v1/sites/{site}/shared-ids", Permission.IDENTITY, this::answer);
+    http.post("/v1/sites/{site}/shared-ids?newIds&renamesAll", Permission.IDENTITY, this::answer);
   }
 
   private void answer(Context request, Principal who) throws IOException, InterruptedException {
     String site = request.pathParam("site");
     who.require(Permission.write(site));
-    Map<String, Boolean> verdicts;
+    Optional<WithdrawnNamesakes> namesakes = namesakesAskedIn(request, site, who);
+    Map<String, Object> verdicts = new LinkedHashMap<>();
     try (MemoryBudget.Account account = memory.openFor(who.name())) {
-      Ids ids = read(request, account);
+      Ids ids = read(request, account, id -> namesakes.ifPresent(found -> found.noteLoaded(id)));
       audit.record(Act.onNetwork(who.name(), Act.SHARED_IDS, site));
       if (!turn.tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
         throw new Refusal(ErrorCode.OVERLOADED, "this gateway is comparing other ids; try again");
       }
       try {
-        verdicts = compare(ids, site);
+        verdicts.putAll(compare(ids, site, namesakes));
       } finally {
         turn.release();
       }
     }
+    namesakes.ifPresent(found -> verdicts.putAll(found.verdict()));
     Json.send(request, 200, verdicts);
   }
 
-  private static Ids read(Context request, MemoryBudget.Account account) throws IOException {
+  private Optional<WithdrawnNamesakes> namesakesAskedIn(
+      Context request, String site, Principal who) {
+    String newIds = request.queryParam("newIds");
+    if (newIds == null) {
+      return Optional.empty();
+    } else if (!newIds.equals("local") && !newIds.equals("network")) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "newIds is either network or local");
+    }
+    return Optional.of(
+        new WithdrawnNamesakes(
+            withdrawals.get(),
+            site,
+            newIds.equals("local"),
+            "true".equals(request.queryParam("renamesAll")),
+            who.may(Permission.MEMBERS) && who.may(Permission.export(site))));
+  }
+
+  private static Ids read(Context request, MemoryBudget.Account account, Consumer<String> each)
+      throws IOException {
     var ids = new Ids(new LongHashSet(), new LongHashSet());
     // The bytes count too, since one line may be the whole body.
     var body = RequestBody.open(request, MAX_BYTES, bytes -> account.charge(2L * bytes));
@@ -100,6 +132,7 @@ final class SharedIdsRoute {
     for (String id = lines.readLine(); id != null; id = lines.readLine()) {
       account.charge(ids.asWritten.add(hash(id)) ? HEAP_PER_ID : 0);
       ids.inAnyCase.add(hashInAnyCase(id));
+      each.accept(id);
       if (ids.asWritten.size() > MAX_IDS) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, "ask about at most " + MAX_IDS + " ids at once");
       }
@@ -107,7 +140,8 @@ final class SharedIdsRoute {
     return ids;
   }
 
-  private Map<String, Boolean> compare(Ids ids, String site) {
+  private Map<String, Boolean> compare(
+      Ids ids, String site, Optional<WithdrawnNamesakes> namesakes) {
     Deadline deadline = Deadline.after(TIMEOUT);
     Snapshot snapshot = deadline.await(snapshots.newest(TIMEOUT), "the ledger does not answer");
     Directory directory =
@@ -116,7 +150,13 @@ final class SharedIdsRoute {
     var same = new LongHashSet();
     var inOtherCase = new LongHashSet();
     for (int range = 0; range < Ranges.COUNT; range++) {
-      for (int patient : knownElsewhere(site, range, directory).stream().toArray()) {
+      if (namesakes.isPresent()) {
+        for (int patient : knownAt(site::equals, range, directory).stream().toArray()) {
+          namesakes.get().noteKnown(new String(directory.name(range, patient), UTF_8));
+        }
+      }
+      for (int patient :
+          knownAt(other -> !other.equals(site), range, directory).stream().toArray()) {
         String name = new String(directory.name(range, patient), UTF_8);
         long anyCase = hashInAnyCase(name);
         if (ids.inAnyCase.contains(anyCase)) {
@@ -132,13 +172,13 @@ final class SharedIdsRoute {
         "otherLetterCase", inOtherCase.size() >= SUSPICIOUS);
   }
 
-  private static BitSet knownElsewhere(String site, int range, Directory directory) {
+  private static BitSet knownAt(Predicate<String> sites, int range, Directory directory) {
     var known = new BitSet();
     directory
         .sites()
         .forEach(
-            (other, patients) -> {
-              int count = other.equals(site) ? 0 : patients.counts()[range];
+            (site, patients) -> {
+              int count = sites.test(site) ? patients.counts()[range] : 0;
               Arrays.stream(patients.lists()[range], 0, count).forEach(known::set);
             });
     return known;

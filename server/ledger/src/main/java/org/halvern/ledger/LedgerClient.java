@@ -21,6 +21,7 @@ import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
+import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
@@ -237,19 +238,24 @@ public final class LedgerClient implements AutoCloseable {
    * Starts copying the directory and serving its withdrawals, on the first call. Sites may not: it
    * names others' patients.
    */
-  public synchronized Directories followDirectory() {
+  public Directories followDirectory() {
+    return follower();
+  }
+
+  private synchronized DirectoryFollower follower() {
     if (follower == null) {
-      var started = new DirectoryFollower(ledger);
-      follower = started;
-      HashedListRoutes.serveWithdrawals(
-          node,
-          () ->
-              Deadline.after(Ledger.BULK_TIMEOUT)
-                  .await(
-                      snapshots.peek(Ledger.TIMEOUT).thenCompose(started::withdrawalsOf),
-                      "the ledger does not answer"));
+      follower = new DirectoryFollower(ledger);
+      HashedListRoutes.serveWithdrawals(node, this::newestWithdrawals);
     }
     return follower;
+  }
+
+  /** For gateways alone. */
+  public Withdrawals newestWithdrawals() {
+    return Deadline.after(Ledger.BULK_TIMEOUT)
+        .await(
+            snapshots.peek(Ledger.TIMEOUT).thenCompose(follower()::withdrawalsOf),
+            "the ledger does not answer");
   }
 
   public AuditTrail audit() {

@@ -382,17 +382,25 @@ paths:
       summary: Whether ten or more of these patient ids, one a line, are known at another site as plain numbers, or only in another letter case. Audited.
       tags: [gateway]
       security: [{token: ["write:SITE"]}]
-      parameters: [{name: site, in: path, required: true, schema: {type: string}}]
+      parameters:
+        - {name: site, in: path, required: true, schema: {type: string}}
+        - {name: newIds, in: query, description: Also asks which withdrawals these patients would escape under this choice of ids., schema: {enum: [network, local]}}
+        - {name: renamesAll, in: query, description: Asks that of all the site's patients too., schema: {type: boolean}}
       requestBody: {required: true, content: {text/plain: {}}}
       responses:
         "200":
-          description: Yes or no, and never which.
+          description: Yes or no, and never which ids another site has.
           content:
             application/json:
               schema:
                 type: object
                 required: [plainNumbers, otherLetterCase]
-                properties: {plainNumbers: {type: boolean}, otherLetterCase: {type: boolean}}
+                properties:
+                  plainNumbers: {type: boolean}
+                  otherLetterCase: {type: boolean}
+                  showsHidden: {type: boolean}
+                  toHide: {type: array, items: {type: string}, description: Empty unless the token may list members and export the site.}
+                  toErase: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sources:
     get:

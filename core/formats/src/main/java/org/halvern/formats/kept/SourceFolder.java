@@ -117,6 +117,11 @@ public final class SourceFolder implements Closeable {
         .anyMatch(state -> state.id() == change || state.earlier().contains(change));
   }
 
+  /** Whether every site has acknowledged that change. To be asked after {@link #newest}. */
+  public boolean isConfirmed(long change) {
+    return states.containsKey(file(change, SAVED));
+  }
+
   /** The {@link RowStore#notes} after a change. To be asked after {@link #newest}. */
   public Map<String, String> notesOf(long change) {
     return states.values().stream()
@@ -251,7 +256,7 @@ public final class SourceFolder implements Closeable {
   }
 
   /** Durably, since a site will soon count on it. */
-  private static Path createPrivately(Path folder) throws IOException {
+  public static Path createPrivately(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = createPrivately(requireNonNull(folder.toAbsolutePath().getParent()));
       Files.createDirectories(

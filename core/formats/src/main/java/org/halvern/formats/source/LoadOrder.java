@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.halvern.model.Refusal;
 
 /**
@@ -115,6 +116,13 @@ public record LoadOrder(
 
   public LoadOrder withLeftElsewhere(List<LeftRow> left) {
     return with(ids, kept, left);
+  }
+
+  /** With these before its own. */
+  public LoadOrder withStops(List<String> more) {
+    List<String> all = Stream.concat(more.stream(), stops.stream()).toList();
+    return new LoadOrder(
+        kind, mode, insteadOf, confirmed, ids, tables, successors, kept, leftElsewhere, all);
   }
 
   private LoadOrder with(PatientIds newIds, KeptRows rows, List<LeftRow> left) {

@@ -1,0 +1,82 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.retraction;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The loading folder knows more than a restored site, and less than a retired one did. */
+final class LoadAfterLossTest {
+  @TempDir private Path folder;
+
+  @Test
+  void aRestoredSiteGetsNoLaterRowsUnaskedAndKeepsItsLocalIds() throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Path file = sites.file("patient,code,time", "m1,LAB,2024-01-01");
+      sites.load(file, "--source", "renamed").succeeded();
+      Path backup = sites.backUp();
+      sites.load(file, "--source", "renamed", "--replace", "--ids", "local").succeeded();
+      Path feed = sites.file("patient,code,time", "m1,FEED,2024-01-01");
+      sites.load(feed, "--source", "feed", "--ids", "local").succeeded();
+      sites.run("unload", "--site", "a", "--source", "feed").succeeded();
+      Path whole = sites.omop("1,p1,7");
+      Path delta = sites.omop("2,p2,5");
+      sites.load(whole, "--ids", "local").succeeded();
+      sites.load(delta, "--add").succeeded();
+      sites.load(sites.omop("3,p3,3"), "--source", "other", "--ids", "local").succeeded();
+
+      sites.restore(backup);
+
+      assertThat(sites.load(file, "--source", "renamed").expect(2).err()).contains("Give --ids");
+      sites.load(feed, "--source", "feed").succeeded();
+      assertThat(sites.with("FEED")).containsExactly("local:a:m1 2024-01-01");
+
+      assertThat(sites.load(delta, "--add").expect(2).err()).contains("has lost loads");
+      assertThat(sites.with(POTASSIUM)).isEmpty();
+      sites.load(whole, "--replace").succeeded();
+      assertThat(sites.with(POTASSIUM)).containsExactly("local:a:p1 7.0");
+      sites.load(delta, "--add").succeeded();
+
+      sites.load(sites.omop("4,p4,4"), "--source", "other", "--add", "--yes").succeeded();
+      sites.load(sites.omop("4,p4,4"), "--source", "other", "--add").succeeded();
+      assertThat(sites.with(POTASSIUM))
+          .containsExactly("local:a:p1 7.0", "local:a:p2 5.0", "local:a:p3 3.0", "local:a:p4 4.0");
+    }
+  }
+
+  @Test
+  void aDealtLoadStopsOnceASiteHasLostOrTakenAwayItsCorrections() throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a", "b", "c"))) {
+      Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());
+      Path delta = sites.omop("30,p2,1");
+      sites.run("load", "--deal", whole).succeeded();
+      Path backup = sites.backUp();
+      sites.run("load", "--deal", delta, "--add").succeeded();
+      sites.write("a", retraction(sites.events("a").getFirst()));
+      sites.restore(backup);
+      assertThat(sites.run("load", "--deal", whole, "--replace").expect(2).err())
+          .contains("site a has lost loads");
+      sites.run("load", "--deal", delta, "--add", "--yes").succeeded();
+
+      Event wrong = sites.events("c").getFirst();
+      sites.write("c", retraction(wrong));
+      sites.retire("c");
+
+      assertThat(
+              List.of(
+                  sites.run("load", "--deal", delta, "--add"),
+                  sites.run("load", "--deal", whole, "--replace"),
+                  sites.run("load", "--deal", whole, "--source", "new", "--instead-of", "omop")))
+          .allSatisfy(load -> assertThat(load.expect(2).err()).contains("which has left"));
+      sites.run("load", "--deal", delta, "--add", "--yes").succeeded();
+      sites.run("load", "--deal", delta, "--add").succeeded();
+    }
+  }
+}

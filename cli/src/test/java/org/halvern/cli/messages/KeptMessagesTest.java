@@ -70,7 +70,7 @@ class KeptMessagesTest {
       site-log site.Command site.Verdicts site.SiteCheckpoint ledger.Enrolment ledger.Outcome ledger.Note
       ledger-log ledger.Batch ledger.Results ledger.StoredCorrection ledger.StoredExpiry
       ledger-log ledger.StoredLoss ledger.StoredPin ledger.StoredRegistration ledger.StoredSite
-      ledger-log ledger.StoredAct
+      ledger-log ledger.StoredAct ledger.StoredDoubts
       """;
 
   /** By their full names, less the version. */

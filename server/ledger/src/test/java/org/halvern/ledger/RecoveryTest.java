@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -162,6 +163,65 @@ class RecoveryTest extends ThreeSites {
     assertThat(ledger.audit.read("", ReadAudit.newBuilder().setLimit(9).build()).getEntriesList())
         .extracting(AuditEntry::getNumber)
         .containsExactly(EPOCH + 1, 1L);
+  }
+
+  @Test
+  void aSiteThatIsRetiredInDoubtStaysUnknownInTheSnapshotsOfThatTime() {
+    c.appendPart("c1", 1, "b", "c");
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    Snapshot before = ledger.newest();
+    restart("a", "c");
+    Snapshot doubted = ledger.newest();
+
+    ledger.admin.retireSite("admin", "b");
+    ledger.restartFromCheckpoint();
+
+    assertThat(unknown(doubted)).containsExactly("b", "c");
+    assertThat(unknown(before)).isEmpty();
+    assertThat(gone(ledger.newest())).isEmpty();
+  }
+
+  @Test
+  void aSnapshotThatLacksASiteStillServesTheOthersOnceItIsBack() {
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(a, b).forEach(SiteLog::write);
+    Snapshot partial = ledger.newest();
+
+    c.write();
+
+    assertThat(goneFor(partial, "a", "b")).containsExactly("c");
+    assertRefused(EXPIRED, () -> goneFor(partial, "a", "c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRebuildKeepsASnapshotOfAnEarlierDoubtAsFarAsItsSitesBearItOut(boolean hasWritten) {
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    restart("a", "b");
+    Snapshot pinned = ledger.newest();
+    restart();
+    ledger.review(review().addAllForgottenSites(List.of("a", "b", "c")).setLostEntries(true));
+    ledger.rebuild(0, "a", "b", "c");
+    assertThat(unknown(pinned)).containsExactly("c");
+
+    c.appendPatients(hasWritten ? List.of("p") : List.of());
+    Stream.of(a, b, c).forEach(SiteLog::write);
+
+    if (hasWritten) {
+      assertThat(goneFor(pinned, "a", "b")).containsExactly("c");
+      assertRefused(EXPIRED, () -> gone(pinned));
+    } else {
+      assertThat(gone(pinned)).isEmpty();
+    }
+  }
+
+  private Set<String> goneFor(Snapshot snapshot, String... sites) {
+    Act query = Act.query("ada", "", List.of()).at(List.of(sites));
+    return ledger
+        .snapshots
+        .take(Optional.of(snapshot.id()), query, Ledger.TIMEOUT)
+        .join()
+        .goneSites();
   }
 
   @Test

@@ -64,7 +64,7 @@ public final class LedgerNode {
     CommandQueue commands = new CommandQueue(replica::propose, entries);
     CommandQueue relayed = new CommandQueue(replica::propose, entries);
     LedgerClient client = new LedgerClient(node);
-    continuity.watch(replica);
+    continuity.watch(() -> replica.status().memberId(), replica::seating);
     client.testify(
         () -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica::seating);
     Reviewer reviewer = new Reviewer(node, replica, machine, commands, continuity, client);

@@ -113,6 +113,9 @@ final class Reviewer implements AutoCloseable {
     }
     boolean leads = replica.isLeader();
     long breaks = continuity.openBreaks();
+    if (leads && (continuity.staysUndecided() || breaks != continuity.openBreaks())) {
+      return;
+    }
     if (!leads || breaks > 0) {
       testimonies.forget();
     }

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -238,9 +239,18 @@ final class Corrections {
 
   /** Whether one of the site's waiting parts names a site that passes the test. */
   boolean waitsOn(Site site, Predicate<String> other) {
+    return firstWaitingOn(site, other).isPresent();
+  }
+
+  /** The lowest stamp of those parts. */
+  OptionalLong firstWaitingOn(Site site, Predicate<String> other) {
     return site.parts.waiting().stream()
-        .flatMap(part -> waiting(part).stream())
-        .anyMatch(correction -> correction.getSitesList().stream().anyMatch(other));
+        .filter(
+            part ->
+                waiting(part).stream()
+                    .anyMatch(correction -> correction.getSitesList().stream().anyMatch(other)))
+        .mapToLong(Outcome::getStamp)
+        .min();
   }
 
   private static Outcome outcome(String id, StoredCorrection correction, Site site) {

@@ -1,5 +1,6 @@
 package org.halvern.ledger.state;
 
+import java.util.Set;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Version;
@@ -7,14 +8,20 @@ import org.halvern.ledger.wire.Version;
 /**
  * Marks the sites that the ledger cannot vouch for in a snapshot that it hands out. The marks are
  * not stored, since the snapshot is as good as any once those sites are confirmed.
+ *
+ * @param lasting the sites that never will be; see {@link LastingDoubts}
  */
-record CutInDoubt(Cut cut, Doubts doubts, KnownSites sites, Corrections corrections) {
+record CutInDoubt(
+    Cut cut, Doubts doubts, Set<String> lasting, KnownSites sites, Corrections corrections) {
   Cut marked() {
     Cut.Builder marked = cut.toBuilder().setCanBeFinished(canBeFinished());
-    if (doubts.getDoubtedFromMap().keySet().stream().anyMatch(this::isDoubted)) {
+    boolean anyDoubted = doubts.getDoubtedFromMap().keySet().stream().anyMatch(this::isDoubted);
+    if (anyDoubted || !lasting.isEmpty()) {
       for (Version.Builder version : marked.getVersionsBuilderList()) {
         String site = version.getSite();
-        if (isDoubted(site) || (sites.isKnown(site) && mayWaitOnDoubted(sites.named(site)))) {
+        if (lasting.contains(site)
+            || isDoubted(site)
+            || (anyDoubted && sites.isKnown(site) && mayWaitOnDoubted(sites.named(site)))) {
           version.setUnknown(true);
           if (!cut.getGoneSitesList().contains(site)) {
             marked.addGoneSites(site);
@@ -28,6 +35,7 @@ record CutInDoubt(Cut cut, Doubts doubts, KnownSites sites, Corrections correcti
   /** A forgotten site needs a rebuild, which makes the snapshot void. */
   private boolean canBeFinished() {
     return cut.getLostSitesCount() == 0
+        && lasting.isEmpty()
         && cut.getVersionsList().stream().noneMatch(Version::getUnknown)
         && doubts.getForgottenSitesList().stream().noneMatch(this::isDoubted);
   }
@@ -39,9 +47,12 @@ record CutInDoubt(Cut cut, Doubts doubts, KnownSites sites, Corrections correcti
 
   /** The doubted site may have completed that correction, so that the part only seems to wait. */
   private boolean mayWaitOnDoubted(Site site) {
+    return mayLackParts(site, doubts) || corrections.waitsOn(site, this::isDoubted);
+  }
+
+  static boolean mayLackParts(Site site, Doubts doubts) {
     long partsThrough = doubts.getPartsThroughOrDefault(site.name, 0);
-    boolean mayLackParts =
-        site.lossPending || (site.version.getPoint().getPosition() < partsThrough && !site.retired);
-    return mayLackParts || corrections.waitsOn(site, this::isDoubted);
+    return site.lossPending
+        || (site.version.getPoint().getPosition() < partsThrough && !site.retired);
   }
 }

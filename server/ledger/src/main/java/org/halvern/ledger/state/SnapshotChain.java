@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.halvern.ledger.wire.Cut;
@@ -89,10 +90,18 @@ final class SnapshotChain {
         .build();
   }
 
-  Cut find(String id) {
+  /**
+   * @param isWanted whether the request needs a site
+   */
+  Cut find(String id, Predicate<String> isWanted, LastingDoubts lasting) {
     Cut cut = retained(id);
+    Set<String> unconfirmed = lasting.unknownSinceRebuildIn(cut);
+    boolean lacksWantedSite =
+        cut.getVersionsList().stream()
+            .filter(version -> isWanted.test(version.getSite()))
+            .anyMatch(version -> version.getUnknown() || unconfirmed.contains(version.getSite()));
     // Such a snapshot can never be finished, so it expires once a newer one has the missing site.
-    if (hasUnknownSites(cut) && !hasUnknownSites(newest)) {
+    if (lacksWantedSite && !hasUnknownSites(newest)) {
       throw madeVoid();
     }
     if (cut.getVersionsList().stream().anyMatch(version -> lacksNames(cut, version))) {
@@ -121,10 +130,11 @@ final class SnapshotChain {
     return found.build();
   }
 
-  /** Refuses for good the snapshots that were made while a site was in doubt. */
-  void voidDoubted() {
+  /** Refuses for good the snapshots that were made while a site was in doubt, from this one on. */
+  void voidDoubted(long fromSequence) {
     recovery.doubtedFrom().values().stream()
         .min(Long::compare)
+        .map(first -> Math.max(first, fromSequence))
         .ifPresent(
             first -> store.putLong(KeySpace.VOID_SNAPSHOTS.key(first), newest.getSequence()));
   }

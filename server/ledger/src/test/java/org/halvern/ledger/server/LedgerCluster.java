@@ -30,6 +30,7 @@ import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Snapshot;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
+import org.halvern.node.NodeContext;
 import org.halvern.node.NodeRole;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
@@ -68,6 +69,7 @@ public final class LedgerCluster implements AutoCloseable {
   private final LedgerNode.Timing timing;
   private final List<Wire> wires = new ArrayList<>();
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<String, NodeContext> contexts = new ConcurrentHashMap<>();
   private final Map<String, LedgerClient> clients = new ConcurrentHashMap<>();
 
   public LedgerCluster(Path root, List<String> sites) throws IOException {
@@ -151,6 +153,10 @@ public final class LedgerCluster implements AutoCloseable {
           return leaders.size() == 1;
         });
     return leaders.getFirst();
+  }
+
+  NodeContext context(String ledgerNode) {
+    return contexts.get(ledgerNode);
   }
 
   public boolean serves(String node) {
@@ -252,6 +258,7 @@ public final class LedgerCluster implements AutoCloseable {
               if (first) {
                 Replicas.bootstrap(node.dataDir());
               }
+              contexts.put(name, node);
               return LedgerNode.start(node, timing);
             }
             : node -> {

@@ -57,6 +57,24 @@ class RestartedLedgerTest {
     }
   }
 
+  @Test
+  void aSlowVoterIsNotTakenForARestartedOne() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      String winner = LedgerCluster.others(cluster.leader()).getFirst();
+      Continuity continuity = new Continuity(cluster.context(winner));
+      continuity.watch(() -> "its seat", () -> seats(LEDGERS.toArray(String[]::new)));
+      continuity.mend(continuity.openBreaks());
+
+      cluster.isolate(winner);
+      continuity.check();
+      assertThat(continuity.openBreaks()).as("it answers nothing yet").isPositive();
+      cluster.heal();
+
+      await(() -> !continuity.staysUndecided());
+      assertThat(continuity.openBreaks()).as("restarts to review").isZero();
+    }
+  }
+
   /** The one that is left may have lagged, though it never stopped and now has the only seat. */
   @Test
   void aLedgerThatIsFormedAgainFromOneRunningNodeAsksTheSites() throws IOException {

@@ -1,0 +1,139 @@
+package org.halvern.ledger.state;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.halvern.ledger.wire.Cut;
+import org.halvern.ledger.wire.Doubts;
+import org.halvern.ledger.wire.StoredDoubts;
+import org.halvern.ledger.wire.StoredDoubts.Span;
+import org.halvern.ledger.wire.Version;
+
+/**
+ * Keeps each doubt that ended without a confirmation, for the snapshots that were made during it.
+ * Their sites may have acknowledged events that those snapshots lack.
+ */
+final class LastingDoubts {
+  private static final byte[] KEY = KeySpace.HEAD.key("lasting doubts");
+
+  private final Store store;
+  private final KnownSites sites;
+  private final Recovery recovery;
+  private final Corrections corrections;
+  private final List<Span> spans = new ArrayList<>();
+
+  LastingDoubts(Store store, KnownSites sites, Recovery recovery, Corrections corrections) {
+    this.store = store;
+    this.sites = sites;
+    this.recovery = recovery;
+    this.corrections = corrections;
+    StoredDoubts stored = store.get(KEY, StoredDoubts.parser());
+    if (stored != null) {
+      spans.addAll(stored.getSpansList());
+    }
+  }
+
+  /** Before an admin gives up what the site may have held. */
+  void keepOf(String site, long newestSequence) {
+    Doubts doubts = recovery.doubts();
+    if (!doubts.containsDoubtedFrom(site)) {
+      return;
+    }
+    Span own = spanOf(site, doubts, newestSequence).build();
+    keep(own, doubts);
+    // The ledger does not know all parts of another site in doubt.
+    for (String other : new TreeSet<>(doubts.getDoubtedFromMap().keySet())) {
+      if (!other.equals(site)) {
+        long from = Math.max(own.getFromSequence(), doubts.getDoubtedFromOrThrow(other));
+        spans.add(own.toBuilder().setSite(other).setFromSequence(from).build());
+      }
+    }
+    save();
+  }
+
+  void keepAllBeforeRebuild(long newestSequence) {
+    Doubts doubts = recovery.doubts();
+    for (Site site : sites.all()) {
+      if (doubts.containsDoubtedFrom(site.name)) {
+        keep(
+            spanOf(site.name, doubts, newestSequence)
+                .setAtRebuild(site.version)
+                .setNotesAtRebuild(site.noteCount)
+                .build(),
+            doubts);
+      }
+    }
+    save();
+  }
+
+  /** A site's totals only grow. If they are as at a rebuild, the ledger had forgotten nothing. */
+  void noteHeard(Site site) {
+    Version now = site.version;
+    if (spans.removeIf(
+        span -> {
+          Version then = span.getAtRebuild();
+          return then.getSite().equals(site.name)
+              && then.getHistory() == now.getHistory()
+              && then.getPatientCount() == now.getPatientCount()
+              && then.getRowsChanged() == now.getRowsChanged()
+              && span.getNotesAtRebuild() == site.noteCount;
+        })) {
+      save();
+    }
+  }
+
+  Set<String> unknownIn(Cut cut) {
+    return covering(cut).map(Span::getSite).collect(toSet());
+  }
+
+  /** Those of them that a rebuild has left so. */
+  Set<String> unknownSinceRebuildIn(Cut cut) {
+    return covering(cut).filter(Span::hasAtRebuild).map(Span::getSite).collect(toSet());
+  }
+
+  private Stream<Span> covering(Cut cut) {
+    return spans.stream()
+        .filter(span -> span.getFromSequence() <= cut.getSequence())
+        .filter(span -> cut.getSequence() <= span.getThroughSequence())
+        .filter(
+            span ->
+                cut.getVersionsList().stream()
+                    .filter(version -> version.getSite().equals(span.getSite()))
+                    .anyMatch(
+                        version -> version.getPoint().getPosition() >= span.getFromPosition()));
+  }
+
+  private static Span.Builder spanOf(String site, Doubts doubts, long newestSequence) {
+    return Span.newBuilder()
+        .setSite(site)
+        .setFromSequence(doubts.getDoubtedFromOrThrow(site))
+        .setThroughSequence(newestSequence);
+  }
+
+  /**
+   * The doubted site may have completed a correction, so that another's part only seemed to wait.
+   */
+  private void keep(Span own, Doubts doubts) {
+    spans.add(own);
+    for (Site site : sites.all()) {
+      Span.Builder span = own.toBuilder().setSite(site.name);
+      OptionalLong part = corrections.firstWaitingOn(site, own.getSite()::equals);
+      if (CutInDoubt.mayLackParts(site, doubts)) {
+        spans.add(span.build());
+      } else if (part.isPresent()) {
+        boolean cameInDoubt = part.getAsLong() > doubts.getPartsThroughOrDefault(site.name, 0);
+        spans.add(span.setFromPosition(cameInDoubt ? part.getAsLong() : 0).build());
+      }
+    }
+  }
+
+  private void save() {
+    spans.removeIf(span -> span.getFromSequence() > span.getThroughSequence());
+    store.put(KEY, StoredDoubts.newBuilder().addAllSpans(spans).build());
+  }
+}

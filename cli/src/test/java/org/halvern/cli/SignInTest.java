@@ -2,6 +2,7 @@ package org.halvern.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.base.Splitter;
 import com.nimbusds.jose.util.Base64URL;
@@ -231,6 +232,16 @@ class SignInTest extends WorkbenchFixture {
     browser.sees("#token-problem", "has no \"groups\" claim");
     browser.driver.get(page + "signed-in?code=planted&state=other");
     browser.sees("#token-problem", "was not begun in this tab");
+  }
+
+  @Test
+  void aGatewayFetchesTheKeysBeforeItsFirstToken() throws IOException {
+    try (var second = new TestIssuer()) {
+      second.nameIn(CLUSTER.directory().configFile(), "");
+      assertThatNoException().isThrownBy(second::awaitFetchOfKeys);
+    } finally {
+      issuer.vouchTo(CLUSTER, "");
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import no.nav.security.mock.oauth2.MockOAuth2Server;
 import no.nav.security.mock.oauth2.OAuth2Config;
 
@@ -42,6 +43,11 @@ final class TestIssuer implements AutoCloseable {
     nameIn(cluster.directory().configFile(), moreSettings);
     Path token = cluster.file("first.token", token("first", "analysts"));
     Browser.eventually(() -> cluster.run("query", "--token-file", token, "\"x\"").succeeded());
+  }
+
+  /** Fails if nobody has called for half a minute. */
+  void awaitFetchOfKeys() {
+    while (!server.takeRequest(30, TimeUnit.SECONDS).getPath().endsWith("/jwks")) {}
   }
 
   void nameIn(Path file, String moreSettings) throws IOException {

@@ -24,11 +24,13 @@ import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import java.io.IOException;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -51,10 +53,15 @@ final class IssuerClient {
 
   private static final int MOST_EXCHANGES = 64;
 
-  private record Endpoints(
-      URI authorization, URI token, Optional<URI> signOut, JWKSource<SecurityContext> keys) {}
+  private static final JWKSelector ANY_KEY = new JWKSelector(new JWKMatcher.Builder().build());
+
+  /** RFC 6749 refuses a grant with the first two, and some issuers with the third. */
+  private static final Set<Integer> REFUSALS = Set.of(400, 401, 403);
+
+  private record Endpoints(URI authorization, URI token, Optional<URI> signOut, URL keys) {}
 
   final String issuer;
+  private final JWKSource<SecurityContext> keys;
   private final Semaphore exchanges = new Semaphore(MOST_EXCHANGES);
   private CompletableFuture<Endpoints> discovery = CompletableFuture.failedFuture(away());
   private Deadline nextDiscovery = Deadline.now();
@@ -62,6 +69,24 @@ final class IssuerClient {
 
   IssuerClient(String issuer) {
     this.issuer = issuer;
+    try {
+      keys =
+          JWKSourceBuilder.create(URI.create(issuer).toURL(), _ -> fetchKeys())
+              .rateLimited(SPACING.toMillis())
+              .outageTolerant(KEYS_SERVE.toMillis())
+              .build();
+    } catch (MalformedURLException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  /** Fetches the keys if they are due, so that an idle gateway has them when the issuer goes. */
+  void keepKeysFresh() {
+    try {
+      var _ = keys.get(ANY_KEY, null);
+    } catch (KeySourceException _) {
+      // The fetch has logged why, and the next call tries again.
+    }
   }
 
   URI authorizationEndpoint() {
@@ -78,13 +103,12 @@ final class IssuerClient {
   }
 
   private List<JWK> knownKeys(JWKSelector wanted) {
-    JWKSource<SecurityContext> keys = endpoints().keys;
     try {
       try {
         return keys.get(wanted, null);
       } catch (RateLimitReachedException justAsked) {
         // The issuer has no such key, provided that it has answered at all.
-        var _ = keys.get(new JWKSelector(new JWKMatcher.Builder().build()), null);
+        var _ = keys.get(ANY_KEY, null);
         return List.of();
       }
     } catch (KeySourceException e) {
@@ -120,7 +144,7 @@ final class IssuerClient {
         return response.toSuccessResponse().getTokens().toOIDCTokens();
       }
       ErrorObject error = response.toErrorResponse().getErrorObject();
-      throw error.getHTTPStatusCode() >= 500
+      throw !REFUSALS.contains(error.getHTTPStatusCode())
           ? away()
           : new Refusal(
               Refusal.Kind.UNAUTHENTICATED, "the issuer refused the sign-in: " + error.getCode());
@@ -156,27 +180,36 @@ final class IssuerClient {
           authorization,
           token,
           Optional.ofNullable(found.getEndSessionEndpointURI()).filter(SignInConfig::isProtected),
-          JWKSourceBuilder.create(found.getJWKSetURI().toURL(), this::fetchKeys)
-              .rateLimited(SPACING.toMillis())
-              .outageTolerant(KEYS_SERVE.toMillis())
-              .build());
+          found.getJWKSetURI().toURL());
     } catch (IOException | GeneralException e) {
-      LOG.warn("Cannot use the issuer {}: {}", issuer, e.toString());
+      noteFailure(e);
       throw away();
     }
   }
 
-  private Resource fetchKeys(URL address) throws IOException {
+  /** It reads the issuer's addresses anew, since they may have moved. */
+  private Resource fetchKeys() throws IOException {
     try {
-      Resource keys =
+      Endpoints found = discover();
+      synchronized (this) {
+        discovery = CompletableFuture.completedFuture(found);
+      }
+      Resource fetched =
           new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MOST_KEY_BYTES)
-              .retrieveResource(address);
+              .retrieveResource(found.keys);
       lastFetchFailed = false;
-      return keys;
-    } catch (IOException e) {
-      lastFetchFailed = true;
-      throw e;
+      return fetched;
+    } catch (IOException | Refusal e) {
+      noteFailure(e);
+      throw new IOException(e);
     }
+  }
+
+  private void noteFailure(Exception failure) {
+    if (!lastFetchFailed) {
+      LOG.warn("Cannot use the issuer {}: {}", issuer, failure.toString());
+    }
+    lastFetchFailed = true;
   }
 
   private static Refusal away() {

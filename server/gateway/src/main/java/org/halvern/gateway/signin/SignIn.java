@@ -2,6 +2,7 @@ package org.halvern.gateway.signin;
 
 import com.google.common.base.CharMatcher;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Authenticator;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits the people whom the configured issuer vouches for, unless an admin has barred them. */
 public final class SignIn implements Authenticator {
+  private static final int LOOK_PERIOD_SECONDS = 10;
+
   private final NodeContext node;
   private final IssuedTokens issued;
   private @Nullable IssuerClient client;
@@ -24,6 +27,12 @@ public final class SignIn implements Authenticator {
     var signIn = new SignIn(node, issued);
     node.http().alsoAccept(signIn);
     new SignInRoutes(signIn::configured).addTo(node.http());
+    Runnable look = () -> Thread.startVirtualThread(signIn::keepKeysFresh);
+    var _ = node.timer().scheduleWithFixedDelay(look, 0, LOOK_PERIOD_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void keepKeysFresh() {
+    configured().ifPresent(tokens -> tokens.issuer().keepKeysFresh());
   }
 
   @Override

@@ -30,6 +30,9 @@ public enum HeapShare {
    * and caches get what those leave. The rest is for batches, totals, kills and the collector.
    */
   REPLICA_ACCOUNT(2, 3),
+  /** Patients, notes and tails, with a write that overdraws that account since it is alone. */
+  WITH_A_LONE_WRITE(5, 6),
+
   /** An erasure and a restart each hold most of that a second time. */
   PATIENTS(1, 3),
   /** Beside that, so that a full site of even the shortest names can be erased and loaded again. */

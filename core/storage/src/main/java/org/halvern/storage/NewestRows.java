@@ -250,7 +250,7 @@ public final class NewestRows implements AutoCloseable {
       var key = new EventId(id);
       lookup.forEachWith(key.key, segment -> search(segment, key));
       for (Layer tail : pin.state.tails()) {
-        tail.source().find(key, row -> note(tail.source(), row, id));
+        tail.source().find(key, storedIn(tail.source()), row -> note(tail.source(), row, id));
       }
       return found;
     }
@@ -275,17 +275,15 @@ public final class NewestRows implements AutoCloseable {
 
     private List<Event> findAll(String id, BiPredicate<RowSource, Integer> wanted) {
       List<Event> events = new ArrayList<>();
-      ObjIntConsumer<RowSource> note =
-          (source, row) -> {
-            if (row < sizeOf(source) && wanted.test(source, row)) {
-              events.add(source.event(row, id, patients));
-            }
-          };
       var key = new EventId(id);
-      lookup.forEachWith(key.key, segment -> segment.find(key, row -> note.accept(segment, row)));
-      for (Layer tail : pin.state.tails()) {
-        tail.source().find(key, row -> note.accept(tail.source(), row));
-      }
+      Consumer<RowSource> search =
+          source ->
+              source.find(
+                  key,
+                  row -> row < sizeOf(source) && wanted.test(source, row),
+                  row -> events.add(source.event(row, id, patients)));
+      lookup.forEachWith(key.key, search::accept);
+      pin.state.tails().forEach(tail -> search.accept(tail.source()));
       return events;
     }
 
@@ -293,16 +291,18 @@ public final class NewestRows implements AutoCloseable {
       IntConsumer note = row -> note(segment, row, id.text);
       CopiedIds.Copy copy = copies.computeIfAbsent(segment, copiedIds::acquire);
       if (copy == null) {
-        segment.find(id, note);
+        segment.find(id, storedIn(segment), note);
       } else {
-        copy.find(id, note);
+        copy.find(id, storedIn(segment), note);
       }
     }
 
+    private IntPredicate storedIn(RowSource source) {
+      return row -> row < sizeOf(source) && standing.isStored(source, row);
+    }
+
     private void note(RowSource source, int row, String id) {
-      if (row < sizeOf(source) && standing.isStored(source, row)) {
-        found = Optional.of(new Row(source.event(row, id, patients), source, row));
-      }
+      found = Optional.of(new Row(source.event(row, id, patients), source, row));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
@@ -147,6 +148,31 @@ final class HeavyBatchTest {
         Fixtures.apply(store, stamp, List.of(Fixtures.event("e" + stamp, 1, 1, "A", stamp)));
       }
       assertThat(Fixtures.live(store, 20)).hasSize(20);
+    }
+  }
+
+  @Test
+  void aWriteReadsNoIdOfARevisionThatIsOnlyKeptForSnapshots(@TempDir Path root) throws IOException {
+    try (var store = EventStore.create(root, new StoreOptions(1 << 20, 1 << 20, 1 << 20, false))) {
+      IntFunction<List<Event>> revision =
+          number ->
+              IntStream.range(0, 10_000)
+                  .mapToObj(i -> Fixtures.event("a-busy-id-" + i, number, 1, "A", i))
+                  .toList();
+      Fixtures.apply(store, 1, revision.apply(1));
+      store.compact();
+      Fixtures.apply(store, 2, revision.apply(2));
+      // Any read of the first revision's ids now fails.
+      Path file = store.head().state().segmentFiles().getFirst().file.path;
+      Files.write(file, new byte[(int) Files.size(file)]);
+
+      assertThat(store.apply(3, revision.apply(3))).isEqualTo(new BatchOutcome.Applied(10_000));
+      try (NewestRows rows = store.newestRows();
+          NewestRows.Finder finder = rows.new Finder()) {
+        assertThat(revision.apply(3))
+            .allMatch(event -> finder.find(event.id()).isPresent())
+            .allMatch(event -> finder.findWithWaiting(event.id()).equals(List.of(event)));
+      }
     }
   }
 }

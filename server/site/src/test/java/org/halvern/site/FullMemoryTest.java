@@ -54,6 +54,19 @@ class FullMemoryTest {
   }
 
   @Test
+  void aPartThatCouldNotBeAppliedWithinTheHeapIsRefused(@TempDir Path root) throws Exception {
+    var small = new MemoryLimit(1L << 40, 24 << 20, () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a", "b"), 1, smallWith(small))) {
+      NodeClient a = cluster.at("a-1");
+      Event[] events = Events.many("e", 30_000).toArray(Event[]::new);
+
+      assertThat(a.part("c", List.of("a", "b"), events).expect(503).error()).contains("heap");
+
+      a.write(events).expect(200);
+    }
+  }
+
+  @Test
   void aLoadWhoseTagsWouldNotFitIsRefused(@TempDir Path root) throws Exception {
     var roomFor7000Plain = new MemoryLimit(100_000, 1 << 30, () -> Long.MAX_VALUE);
     try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(roomFor7000Plain))) {

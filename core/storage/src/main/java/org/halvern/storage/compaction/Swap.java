@@ -65,11 +65,8 @@ final class Swap {
       if (output.moments.firstPatient <= patient && patient <= output.moments.lastPatient) {
         output.find(
             id,
-            copy -> {
-              if (output.revision(copy) == source.revision(row) && output.born(copy) == born) {
-                carriedTo(output).add(copy, kill);
-              }
-            });
+            copy -> output.revision(copy) == source.revision(row) && output.born(copy) == born,
+            copy -> carriedTo(output).add(copy, kill));
       }
     }
   }

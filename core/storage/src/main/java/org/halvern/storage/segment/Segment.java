@@ -232,15 +232,15 @@ public final class Segment extends RowSource {
   }
 
   @Override
-  public void find(EventId id, IntConsumer found) {
-    find(idIndex, ids, id, found);
+  public void find(EventId id, IntPredicate wanted, IntConsumer found) {
+    find(idIndex, ids, id, wanted, found);
   }
 
-  public static void find(KeyIndex index, IdColumn ids, EventId id, IntConsumer found) {
+  public static void find(KeyIndex index, IdColumn ids, EventId id, IntPredicate wanted, IntConsumer found) {
     index.find(
         id.key,
         row -> {
-          if (Arrays.equals(ids.get(row), id.utf8)) {
+          if (wanted.test(row) && Arrays.equals(ids.get(row), id.utf8)) {
             found.accept(row);
           }
         });

@@ -20,7 +20,15 @@ public abstract class RowSource {
   public final long serial = SERIALS.incrementAndGet();
 
   /** Passes on each row that has this id. */
-  public abstract void find(EventId id, IntConsumer rows);
+  public void find(EventId id, IntConsumer found) {
+    find(id, _ -> true, found);
+  }
+
+  /**
+   * Likewise, of the wanted rows. An id may have thousands of dead revisions, and comparing each
+   * with it would read the disk.
+   */
+  public abstract void find(EventId id, IntPredicate wanted, IntConsumer found);
 
   public abstract String id(int row);
 

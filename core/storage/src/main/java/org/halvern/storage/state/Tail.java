@@ -1,5 +1,6 @@
 package org.halvern.storage.state;
 
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -153,9 +154,11 @@ public final class Tail extends RowSource {
   }
 
   @Override
-  public void find(EventId id, IntConsumer found) {
+  public void find(EventId id, IntPredicate wanted, IntConsumer found) {
     for (Row row = newestOfId.get(id.text); row != null; row = row.previousOfId) {
-      found.accept(row.number);
+      if (wanted.test(row.number)) {
+ found.accept(row.number);
+}
     }
   }
 

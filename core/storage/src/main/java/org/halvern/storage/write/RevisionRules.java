@@ -117,17 +117,17 @@ public final class RevisionRules implements AutoCloseable {
   private void findHistory(EventId id) {
     history.clear();
     storedRevision = 0;
-    lookup.forEachWith(
-        id.key, segment -> segment.find(id, row -> note(segment, segment.rows, row)));
+    lookup.forEachWith(id.key, segment -> search(segment, segment.rows, id));
     for (Layer tail : state.tails()) {
-      tail.source().find(id, row -> note(tail.source(), tail.rows(), row));
+      search(tail.source(), tail.rows(), id);
     }
   }
 
-  private void note(RowSource source, int rows, int row) {
-    if (row >= rows || !standing.stands(source, row)) {
-      return;
-    }
+  private void search(RowSource source, int rows, EventId id) {
+    source.find(id, row -> row < rows && standing.stands(source, row), row -> note(source, row));
+  }
+
+  private void note(RowSource source, int row) {
     long born = source.born(row);
     var found = new Found(source, row, source.revision(row), born, state.waiting().contains(born));
     history.add(found);

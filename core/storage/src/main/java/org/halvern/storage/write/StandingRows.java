@@ -1,5 +1,6 @@
 package org.halvern.storage.write;
 
+import org.halvern.storage.segment.FoldedKills;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,17 @@ public final class StandingRows {
   }
 
   public boolean stands(RowSource source, int row) {
-    return !state.withdrawn().contains(source.born(row)) && !hasKill(source, row, settled);
+    return !(source instanceof Segment segment && isLongDead(segment.foldedKills, row))
+        && !state.withdrawn().contains(source.born(row))
+        && !hasKill(source, row, settled);
+  }
+
+  /** One bit tells, unless a kill of the segment may be that of a waiting or withdrawn part. */
+  private boolean isLongDead(FoldedKills kills, int row) {
+    return kills.oldest <= kills.newest
+        && kills.isKilled(row)
+        && state.waiting().countUpTo(kills.newest) == state.waiting().countUpTo(kills.oldest - 1)
+        && state.withdrawn().countUpTo(kills.newest) == state.withdrawn().countUpTo(kills.oldest - 1);
   }
 
   /** Whether the row stands, and is no part of a correction that still waits. */

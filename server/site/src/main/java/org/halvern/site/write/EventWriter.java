@@ -119,6 +119,7 @@ public final class EventWriter {
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
   public Receipt.Saved write(EncodedEvents events, Deadline usual) {
+    memory.requireHeapFor(events.heapToApply(/* isPart= */ false));
     Deadline deadline = admit(events, usual);
     Logged logged = commit(writeOf(events), deadline);
     return log.acknowledge(logged, onceLogged(deadline));
@@ -169,6 +170,7 @@ public final class EventWriter {
    */
   public Receipt writePart(
       CorrectionScope correction, EncodedEvents events, LongStream asSent, Deadline usual) {
+    memory.requireHeapFor(events.heapToApply(/* isPart= */ true));
     Deadline toLog = admit(events, usual);
     Write.Builder write = writeOf(events);
     PartWrite.Builder part =

@@ -25,6 +25,7 @@ import org.halvern.storage.PatientTable;
 /** Warns of the growth that live writes bring, and stops it before the process would be killed. */
 public final class StoreMemory {
   private static final double WARN_FROM = 0.75;
+  private static final long ALWAYS_FITS = 16 << 20;
 
   /** Measuring visits every segment, which is too much for each write. */
   private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
@@ -106,6 +107,24 @@ public final class StoreMemory {
             event ->
                 !event.deleted() && patients.numberOf(event.patient()) == PatientTable.ABSENT)) {
       throw shortage("the site's patients fill their share of this replica's heap");
+    }
+  }
+
+  /**
+   * A write that is alone may overdraw its budget, but once it is committed every replica must
+   * apply it, beside what stays on the heap.
+   */
+  void requireHeapFor(long toApply) {
+    if (toApply <= ALWAYS_FITS) {
+      return;
+    }
+    Contents contents = state.contents();
+    long kept = contents.store().patients().heapBytes() + contents.notes().heapBytes();
+    if (kept + contents.store().fullTailBytes() + toApply > HeapShare.WITH_A_LONE_WRITE.of(limit.heapBytes())) {
+      throw new Refusal(
+          ErrorCode.SHORT_OF_MEMORY,
+          "this replica's heap has no room for so large a write. If that lasts, send fewer events at"
+              + " a time, or have an admin give the site's replicas a larger heap");
     }
   }
 

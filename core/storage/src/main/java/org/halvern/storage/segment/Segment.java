@@ -236,7 +236,8 @@ public final class Segment extends RowSource {
     find(idIndex, ids, id, wanted, found);
   }
 
-  public static void find(KeyIndex index, IdColumn ids, EventId id, IntPredicate wanted, IntConsumer found) {
+  public static void find(
+      KeyIndex index, IdColumn ids, EventId id, IntPredicate wanted, IntConsumer found) {
     index.find(
         id.key,
         row -> {

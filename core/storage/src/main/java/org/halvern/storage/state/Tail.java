@@ -1,6 +1,5 @@
 package org.halvern.storage.state;
 
-import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.storage.ids.EventId;
@@ -157,8 +157,8 @@ public final class Tail extends RowSource {
   public void find(EventId id, IntPredicate wanted, IntConsumer found) {
     for (Row row = newestOfId.get(id.text); row != null; row = row.previousOfId) {
       if (wanted.test(row.number)) {
- found.accept(row.number);
-}
+        found.accept(row.number);
+      }
     }
   }
 

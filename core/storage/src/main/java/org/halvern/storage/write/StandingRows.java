@@ -1,11 +1,11 @@
 package org.halvern.storage.write;
 
-import org.halvern.storage.segment.FoldedKills;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import org.halvern.storage.segment.FoldedKills;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Kills;
 import org.halvern.storage.state.RowSource;
@@ -38,7 +38,8 @@ public final class StandingRows {
     return kills.oldest <= kills.newest
         && kills.isKilled(row)
         && state.waiting().countUpTo(kills.newest) == state.waiting().countUpTo(kills.oldest - 1)
-        && state.withdrawn().countUpTo(kills.newest) == state.withdrawn().countUpTo(kills.oldest - 1);
+        && state.withdrawn().countUpTo(kills.newest)
+            == state.withdrawn().countUpTo(kills.oldest - 1);
   }
 
   /** Whether the row stands, and is no part of a correction that still waits. */

@@ -120,7 +120,8 @@ public final class StoreMemory {
     }
     Contents contents = state.contents();
     long kept = contents.store().patients().heapBytes() + contents.notes().heapBytes();
-    if (kept + contents.store().fullTailBytes() + toApply > HeapShare.WITH_A_LONE_WRITE.of(limit.heapBytes())) {
+    if (kept + contents.store().fullTailBytes() + toApply
+        > HeapShare.WITH_A_LONE_WRITE.of(limit.heapBytes())) {
       throw new Refusal(
           ErrorCode.SHORT_OF_MEMORY,
           "this replica's heap has no room for so large a write. If that lasts, send fewer events at"

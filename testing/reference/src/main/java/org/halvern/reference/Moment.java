@@ -37,7 +37,12 @@ record Moment(long time, long local, Kind kind) {
       comparingLong(Moment::local).thenComparingLong(Moment::time);
 
   static Moment utc(long time) {
-    return new Moment(time, time, Kind.TIMED);
+    return written(time, 0);
+  }
+
+  /** A time in a query, whose clock is so many seconds ahead of UTC. */
+  static Moment written(long time, int ahead) {
+    return new Moment(time, time + ahead, Kind.TIMED);
   }
 
   static Moment of(long time, long date, int offset, Kind kind, TimeScale scale) {
@@ -79,6 +84,14 @@ record Moment(long time, long local, Kind kind) {
   /** An open end stays open. */
   Moment plus(long seconds) {
     return time >= FOREVER ? this : new Moment(time + seconds, local + seconds, kind);
+  }
+
+  /** The exit so long after this. Whole days from a date alone, it holds all of its own date. */
+  Moment exitAfter(long seconds) {
+    Moment exit = plus(seconds);
+    return isDate() && exit.local == exit.date()
+        ? new Moment(exit.clock(), exit.local, Kind.DATE_END)
+        : exit;
   }
 
   /** The local time; for a date alone, that date's last second. */

@@ -4,11 +4,13 @@ import static java.util.Comparator.comparing;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.model.Period;
 import org.halvern.model.Times;
+import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.reference.Moment.Kind;
 
@@ -17,19 +19,36 @@ final class Spans {
   private Spans() {}
 
   static Stream<StepMatch> joined(Stream<StepMatch> periods, long gap) {
-    return runs(periods, gap).stream()
+    return runs(periods, gap).stream().map(run -> StepMatch.period(startOf(run), endOf(run)));
+  }
+
+  /** The first instant of the parts, on the first local date that any of them holds. */
+  private static Moment startOf(List<StepMatch> run) {
+    Moment first = run.getFirst().from();
+    Moment local = run.stream().map(StepMatch::from).min(comparing(Moment::local)).orElseThrow();
+    return local.date() < first.date()
+        ? new Moment(first.time(), local.local(), local.kind())
+        : first;
+  }
+
+  /** The last end of the parts, on the last local date that any of them holds. */
+  private static Moment endOf(List<StepMatch> run) {
+    List<Moment> ends = run.stream().map(StepMatch::to).toList();
+    Moment last = Moment.extreme(ends, end -> end, true).orElseThrow();
+    List<Moment> timed = ends.stream().filter(end -> !end.isDateEnd()).toList();
+    return timed.stream()
+        .filter(end -> end.date() > last.date())
+        .max(comparing(Moment::local))
         .map(
-            run ->
-                StepMatch.period(
-                    run.getFirst().from(),
-                    Moment.extreme(run, StepMatch::to, true).orElseThrow().to()));
+            end -> new Moment(Collections.max(timed, Moment.ORDER).time(), end.local(), end.kind()))
+        .orElse(last);
   }
 
   /** Each span, from where those that it comes within the gap of start. */
   static List<StepMatch> united(Stream<StepMatch> spans, long gap) {
     List<StepMatch> united = new ArrayList<>();
     for (List<StepMatch> run :
-        runs(spans.filter(row -> row.isSpan() && row.from().isAtOrBefore(row.to())), gap)) {
+        runs(spans.filter(row -> row.isSpan() && row.from().startsBy(row.to())), gap)) {
       for (Moment from : starts(run.stream().map(StepMatch::from).toList())) {
         run.forEach(row -> united.add(StepMatch.period(from, row.to())));
       }
@@ -84,25 +103,25 @@ final class Spans {
         : end.secondsUntil(start);
   }
 
-  static Optional<StepMatch> clipped(StepMatch period, Range times, Range dates) {
-    Moment from = period.start() < times.min() ? Moment.utc(times.min()) : period.from();
-    Moment last = Moment.utc(times.max());
+  static Optional<StepMatch> clipped(StepMatch period, Pattern.Periods periods) {
+    Range times = periods.clip();
+    Range dates = periods.clipDates();
+    Moment first = Moment.written(times.min(), periods.firstAhead());
+    Moment from = period.start() < times.min() ? first : period.from();
+    Moment last = Moment.written(times.max(), periods.lastAhead());
     Moment to = period.to().isAtOrBefore(last) ? period.to() : last;
-    if (!from.isAtOrBefore(to)) {
+    if (!from.startsBy(to)) {
       return Optional.empty();
     }
     Moment lastDate = new Moment(dates.max(), Times.startOfDay(dates.max()), Kind.DATE_END);
     to = dates.max() >= FOREVER || to.isAtOrBefore(lastDate) ? to : lastDate;
-    if (!from.isAtOrBefore(to)
+    if (!from.startsBy(to)
         || from.local() > dates.max()
         || Math.max(from.local(), to.local()) < dates.min()) {
       return Optional.empty();
     }
     if (from.local() < dates.min()) {
-      long time = Math.max(from.time(), dates.min());
-      from =
-          new Moment(
-              to.isDateEnd() ? time : Math.min(time, to.time()), dates.min(), Kind.FIRST_DATE);
+      from = new Moment(dates.min(), dates.min(), Kind.FIRST_DATE);
     } else if (from.isDate() && from.local() == dates.min() && from.time() <= dates.min()) {
       from = new Moment(from.time(), dates.min(), Kind.FIRST_DATE);
     }

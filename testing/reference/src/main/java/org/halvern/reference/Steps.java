@@ -88,9 +88,7 @@ final class Steps {
     return Spans.joined(unjoined(periods), periods.gap())
         .flatMap(
             period ->
-                periods.isClipped()
-                    ? Spans.clipped(period, periods.clip(), periods.clipDates()).stream()
-                    : Stream.of(period));
+                periods.isClipped() ? Spans.clipped(period, periods).stream() : Stream.of(period));
   }
 
   private Stream<StepMatch> unjoined(Pattern.Periods periods) {
@@ -114,7 +112,7 @@ final class Steps {
         Stream.concat(
                 Stream.of(Moment.OPEN), exits.stream().flatMap(exit -> end(entry, exit).stream()))
             .toList();
-    return ends.stream().allMatch(entry.from()::isAtOrBefore)
+    return ends.stream().allMatch(entry.from()::startsBy)
         ? Moment.extreme(ends, end -> end, false).map(end -> StepMatch.period(entry.from(), end))
         : censored(entry, exits);
   }
@@ -124,7 +122,7 @@ final class Steps {
     if (exits.stream()
         .filter(Exit::followsOwnEnd)
         .flatMap(exit -> end(entry, exit).stream())
-        .allMatch(entry.from()::isAtOrBefore)) {
+        .allMatch(entry.from()::startsBy)) {
       return Optional.empty();
     }
     List<Moment> censors = new ArrayList<>();
@@ -141,11 +139,11 @@ final class Steps {
 
   private Optional<Moment> end(StepMatch entry, Exit exit) {
     return switch (exit) {
-      case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).plus(seconds));
+      case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).exitAfter(seconds));
       case Exit.SpanEnd(Pattern spans) -> holding(spans, entry.from()).map(StepMatch::to);
       case Exit.Next(Pattern term) ->
           after(entry.start() - 1, rows(term, Guard.Tally.INSTANTS)).stream()
-              .map(StepMatch::from)
+              .map(next -> next.from().exitAfter(0))
               .findFirst();
     };
   }
@@ -196,8 +194,8 @@ final class Steps {
           holding(spans, row.at(from).plus(offsets.min()), row.at(from).plus(offsets.max()))
               .findAny()
               .isPresent();
-      case Guard.Timed(Anchor edge, Range range, boolean relative, int _) ->
-          lies(row.at(edge), relative ? row.from() : Moment.utc(0), range, false);
+      case Guard.Timed(Anchor edge, Range range, boolean relative, int ahead) ->
+          lies(row.at(edge), relative ? row.from() : Moment.written(0, ahead), range, false);
       case Guard.Some(Guard.Count count, List<Guard> guards) ->
           count.admits(guards.stream().filter(each -> allows(each, row)).count());
     };

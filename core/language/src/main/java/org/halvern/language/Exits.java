@@ -94,16 +94,19 @@ record Exits(Analyzer analyzer, Filters filters) {
 
   /** The limits that are local dates, or else the others. A date alone is that whole day. */
   private Range clip(ClippedContext clipped, boolean ofDates) {
-    long first = clipped.first == null ? -FOREVER : onClock(Literals.time(clipped.first));
+    long first = clipped.first == null ? -FOREVER : onClock(filters.time(clipped.first));
     long last = FOREVER;
     if (clipped.last != null) {
       long rest = Literals.isDateAlone(clipped.last) ? SECONDS_PER_DAY - 1 : 0;
-      last = onClock(Literals.time(clipped.last) + rest);
+      last = onClock(filters.time(clipped.last) + rest);
     }
-    Range both = Literals.ordered(clipped.getStart(), first, last);
+    // A time is compared with a local date by its own clock.
+    boolean hasDate = isLocalDate(clipped.first) || isLocalDate(clipped.last);
+    long lead = hasDate ? filters.ahead(clipped.first) - filters.ahead(clipped.last) : 0;
+    var _ = Literals.ordered(clipped.getStart(), first + lead, last);
     return new Range(
-        isLocalDate(clipped.first) == ofDates ? both.min() : -FOREVER,
-        isLocalDate(clipped.last) == ofDates ? both.max() : FOREVER);
+        isLocalDate(clipped.first) == ofDates ? first : -FOREVER,
+        isLocalDate(clipped.last) == ofDates ? last : FOREVER);
   }
 
   private boolean isLocalDate(@Nullable Token limit) {

@@ -73,9 +73,14 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
     return time != null && scale() == TimeScale.LOCAL_DATES ? Literals.ahead(time) : 0;
   }
 
+  /** Under BY DAY, events lie at their local dates, so a query's time counts by its own clock. */
+  long time(Token quoted) {
+    return Literals.time(quoted) + (byDay && !rules.areFirst() ? Literals.ahead(quoted) : 0);
+  }
+
   /** The times that pass. */
   Range times(TimeLimitContext limit) {
-    long time = Literals.time(limit.time);
+    long time = time(limit.time);
     // A date is at or after the bound exactly when it is at or after this.
     long bound = byDay ? Times.startOfDay(time + SECONDS_PER_DAY - 1) : time;
     return limit.SINCE() != null ? new Range(bound, FOREVER) : new Range(-FOREVER, bound - 1);

@@ -431,4 +431,86 @@ class LocalDatesTest {
         .map(LocalDatesTest::dates)
         .containsExactly("2020-01-01 2020-01-02");
   }
+
+  @Test
+  void anExitOnADateAloneHoldsThatWholeDay() {
+    Map.of(
+            "lastDay", "2021-01-31T10:00Z",
+            "lastEvening", "2021-01-31T17:00-08:00",
+            "nextMorning", "2021-02-01T08:00+11:00")
+        .forEach(
+            (patient, time) ->
+                given(
+                    patient + " rx 2021-01-01 2021-01-31",
+                    patient + " stop 2021-01-31",
+                    patient + " bleed " + time));
+    for (String period :
+        List.of(
+            "'rx' LASTING UNTIL ITS END",
+            "'rx' LASTING UNTIL 30 DAYS AFTER IT",
+            "'rx' LASTING UNTIL THE NEXT 'stop'",
+            "'rx' LASTING UNTIL THE NEXT (END OF 'rx')",
+            "'rx' LASTING UNTIL THE EARLIEST OF (30 DAYS AFTER IT, THE NEXT 'bleed')",
+            "('rx' CLIPPED FROM '2021-01-21') LASTING UNTIL 10 DAYS AFTER IT",
+            "'stop' LASTING UNTIL ITS END")) {
+      assertMembers("'bleed' AND DURING (" + period + ")", "lastDay", "lastEvening");
+    }
+  }
+
+  @Test
+  void aTimeInAQueryKeepsItsOffset() {
+    given(
+        "december stay 2020-12-28T10:00+01:00 2020-12-31",
+        "january stay 2020-12-28T10:00+01:00 2021-01-01");
+    for (String scale : List.of("", "BY DAY; ")) {
+      for (String newYear : List.of("'2021-01-01T00:00+01:00'", "'2021-01-01T00:00-08:00'")) {
+        assertMembers(scale + "'stay' AND ITS END SINCE " + newYear, "january");
+        assertMembers(scale + "'stay' AND ITS END UNTIL " + newYear, "december");
+        assertThat(answer(scale + "'stay' CLIPPED FROM " + newYear).values())
+            .flatMap(Member::periods)
+            .map(LocalDatesTest::dates)
+            .containsExactly("2021-01-01 2021-01-01");
+      }
+      assertThat(answer(scale + "'stay' CLIPPED TO '2020-12-30T20:00-08:00'").values())
+          .flatMap(Member::periods)
+          .map(LocalDatesTest::dates)
+          .containsOnly("2020-12-28 2020-12-30");
+    }
+    assertMembers("BY DAY; 'stay' SINCE '2020-12-28T00:00-08:00'", "december", "january");
+  }
+
+  @Test
+  void aClippedStartIsADateAloneInEveryZone() {
+    given(
+        "noon stay 2020-12-31T12:00-08:00 2021-01-05T11:00-08:00", "noon dx 2021-01-01",
+        "evening stay 2020-12-31T18:00-08:00 2021-01-05T11:00-08:00", "evening dx 2021-01-01",
+        "east stay 2020-12-31T12:00+11:00 2021-01-01T08:00+11:00", "east dx 2021-01-01");
+    given("east before 2021-01-01T07:00+11:00", "east after 2021-01-01T09:00+11:00");
+    for (String more : List.of("", " JOINED WITHIN 1 DAY", " CLIPPED TO '2021-06-30'")) {
+      String stay = "(('stay' CLIPPED FROM '2021-01-01')" + more + ")";
+      assertMembers(stay + " THEN FROM 0 DAYS TO 0 DAYS 'dx'", "noon", "evening", "east");
+      assertMembers(stay + " AND ITS END ON OR AFTER IT", "noon", "evening", "east");
+      assertMembers("'before' AND DURING " + stay, "east");
+      assertMembers("'after' AND DURING " + stay);
+    }
+  }
+
+  @Test
+  void joiningLosesNoLocalDate() {
+    given(
+        "moved stay 2020-12-31T17:00-08:00 2021-01-01T09:00-08:00",
+        "moved stay 2021-01-01 2021-01-05",
+        "dosed rx 2020-12-02 2020-12-31",
+        "dosed rx 2020-12-31T17:00-08:00",
+        "dosed rx 2021-01-01",
+        "flown rx 2021-01-01T08:00+11:00",
+        "flown rx 2020-12-31T17:00-08:00");
+    assertMembers("'stay' CLIPPED FROM '2020-01-01' TO '2020-12-31'", "moved");
+    assertMembers("'rx' JOINED WITHIN 30 DAYS CLIPPED FROM '2021-01-01'", "dosed", "flown");
+    assertMembers("'rx' JOINED WITHIN 30 DAYS CLIPPED TO '2020-12-31'", "dosed", "flown");
+    assertThat(answer("('stay' OR 'rx') JOINED WITHIN 30 DAYS").values())
+        .flatMap(Member::periods)
+        .map(LocalDatesTest::dates)
+        .containsExactly("2020-12-02 2021-01-01", "2020-12-31 2021-01-01", "2020-12-31 2021-01-05");
+  }
 }

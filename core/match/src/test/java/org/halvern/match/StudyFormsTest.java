@@ -54,6 +54,9 @@ class StudyFormsTest {
   /** Those below this mix sites, values and time. */
   private static final int MIXED = -5_000_000;
 
+  /** Those below this end and clip periods at times with offsets. */
+  private static final int ZONED = -6_000_000;
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
@@ -62,21 +65,23 @@ class StudyFormsTest {
               seed,
               seed % 10 == 9
                   ? WIDEST_STRETCH
-                  : (seed < 0 && seed >= OF_SITES) || seed % 3 == 0 ? 1 : 20);
+                  : (seed < 0 && seed >= OF_SITES) || seed < ZONED || seed % 3 == 0 ? 1 : 20);
       String text =
           seed >= 0
               ? generator.query()
-              : seed < OF_SITES
-                  ? queryOfSites(generator.askingAbout(SITES), seed)
-                  : seed < DATED
-                      ? generator.queryOnADay()
-                      : seed < SEPARATE
-                          ? generator.queryOfSeparateCodes()
-                          : seed < CENSORED
-                              ? generator.queryOfCensoredRows()
-                              : seed % 2 == 0
-                                  ? generator.queryOfClippedSpans()
-                                  : generator.query().replace("\"A\"", "\"*\"");
+              : seed < ZONED
+                  ? generator.queryOfZonedPeriods()
+                  : seed < OF_SITES
+                      ? queryOfSites(generator.askingAbout(SITES), seed)
+                      : seed < DATED
+                          ? generator.queryOnADay()
+                          : seed < SEPARATE
+                              ? generator.queryOfSeparateCodes()
+                              : seed < CENSORED
+                                  ? generator.queryOfCensoredRows()
+                                  : seed % 2 == 0
+                                      ? generator.queryOfClippedSpans()
+                                      : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
@@ -147,6 +152,7 @@ class StudyFormsTest {
 
   private static Stream<Case> cases(int share) {
     return Streams.concat(
+            IntStream.range(ZONED - SEEDS / share / 3, ZONED),
             IntStream.range(MIXED - SEEDS / share / 4, MIXED),
             IntStream.range(OF_SITES - SEEDS / share, OF_SITES),
             IntStream.range(DATED - SEEDS / share / 2, DATED),
@@ -224,6 +230,7 @@ class StudyFormsTest {
         .filter(
             each ->
                 each.query.query().scale() == TimeScale.LOCAL_DATES
+                    && each.seed >= ZONED
                     && !each.query.text().contains("T12:00Z")
                     && !each.query.text().contains("TODAY"))
         .forEach(

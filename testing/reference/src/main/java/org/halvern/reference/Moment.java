@@ -86,12 +86,10 @@ record Moment(long time, long local, Kind kind) {
     return time >= FOREVER ? this : new Moment(time + seconds, local + seconds, kind);
   }
 
-  /** The exit so long after this. Whole days from a date alone, it holds all of its own date. */
-  Moment exitAfter(long seconds) {
-    Moment exit = plus(seconds);
-    return isDate() && exit.local == exit.date()
-        ? new Moment(exit.clock(), exit.local, Kind.DATE_END)
-        : exit;
+  /** As the exit of an entry. A date alone holds all of its date, unless the entry's is later. */
+  Moment asExitOf(Moment entry) {
+    Moment wholeDay = new Moment(Math.max(time, clock()), local, Kind.DATE_END);
+    return isDate() && local == date() && entry.isAtOrBefore(wholeDay) ? wholeDay : this;
   }
 
   /** The local time; for a date alone, that date's last second. */

@@ -34,21 +34,30 @@ final class Spans {
   /** The last end of the parts, on the last local date that any of them holds. */
   private static Moment endOf(List<StepMatch> run) {
     List<Moment> ends = run.stream().map(StepMatch::to).toList();
-    Moment last = Moment.extreme(ends, end -> end, true).orElseThrow();
     List<Moment> timed = ends.stream().filter(end -> !end.isDateEnd()).toList();
-    return timed.stream()
-        .filter(end -> end.date() > last.date())
-        .max(comparing(Moment::local))
-        .map(
-            end -> new Moment(Collections.max(timed, Moment.ORDER).time(), end.local(), end.kind()))
-        .orElse(last);
+    if (timed.isEmpty()) {
+      return latest(ends);
+    }
+    Moment instant = latest(timed);
+    Moment local = Collections.max(timed, comparing(Moment::local));
+    Moment time =
+        local.date() > instant.date()
+            ? new Moment(instant.time(), local.local(), local.kind())
+            : instant;
+    Moment last =
+        latest(Stream.concat(Stream.of(time), ends.stream().filter(Moment::isDateEnd)).toList());
+    return last.date() < time.date() ? time.plus(time.secondsUntil(last)) : last;
+  }
+
+  private static Moment latest(List<Moment> ends) {
+    return Moment.extreme(ends, end -> end, true).orElseThrow();
   }
 
   /** Each span, from where those that it comes within the gap of start. */
   static List<StepMatch> united(Stream<StepMatch> spans, long gap) {
     List<StepMatch> united = new ArrayList<>();
     for (List<StepMatch> run :
-        runs(spans.filter(row -> row.isSpan() && row.from().startsBy(row.to())), gap)) {
+        runs(spans.filter(row -> row.isSpan() && !isEmpty(row.from(), row.to())), gap)) {
       for (Moment from : starts(run.stream().map(StepMatch::from).toList())) {
         run.forEach(row -> united.add(StepMatch.period(from, row.to())));
       }
@@ -107,15 +116,15 @@ final class Spans {
     Range times = periods.clip();
     Range dates = periods.clipDates();
     Moment first = Moment.written(times.min(), periods.firstAhead());
-    Moment from = period.start() < times.min() ? first : period.from();
+    Moment from = period.from().startsBy(first.plus(-1)) ? first : period.from();
     Moment last = Moment.written(times.max(), periods.lastAhead());
     Moment to = period.to().isAtOrBefore(last) ? period.to() : last;
-    if (!from.startsBy(to)) {
+    if (isEmpty(from, to) || (!period.to().isAtOrBefore(last) && !from.startsBy(last))) {
       return Optional.empty();
     }
     Moment lastDate = new Moment(dates.max(), Times.startOfDay(dates.max()), Kind.DATE_END);
     to = dates.max() >= FOREVER || to.isAtOrBefore(lastDate) ? to : lastDate;
-    if (!from.startsBy(to)
+    if (isEmpty(from, to)
         || from.local() > dates.max()
         || Math.max(from.local(), to.local()) < dates.min()) {
       return Optional.empty();
@@ -126,6 +135,10 @@ final class Spans {
       from = new Moment(from.time(), dates.min(), Kind.FIRST_DATE);
     }
     return Optional.of(StepMatch.period(from, to));
+  }
+
+  private static boolean isEmpty(Moment from, Moment to) {
+    return !from.isAtOrBefore(to) && !from.startsBy(to);
   }
 
   /** As it is exported. */

@@ -94,6 +94,14 @@ record StepMatch(
     return from.time();
   }
 
+  /**
+   * For comparing with the start. A period that ends on the date of its clip has no less than no
+   * length.
+   */
+  Moment forLength(Anchor edge) {
+    return from.kind() == Kind.FIRST_DATE && !from.isAtOrBefore(to) ? from : at(edge);
+  }
+
   Moment at(Anchor edge) {
     return edge == Anchor.START ? from : to;
   }

@@ -112,17 +112,14 @@ final class Steps {
         Stream.concat(
                 Stream.of(Moment.OPEN), exits.stream().flatMap(exit -> end(entry, exit).stream()))
             .toList();
-    return ends.stream().allMatch(entry.from()::startsBy)
+    return exits.stream().allMatch(exit -> lasts(entry, exit))
         ? Moment.extreme(ends, end -> end, false).map(end -> StepMatch.period(entry.from(), end))
         : censored(entry, exits);
   }
 
   /** A row that ends before it starts, if the earliest of its other exits is a next event. */
   private Optional<StepMatch> censored(StepMatch entry, List<Exit> exits) {
-    if (exits.stream()
-        .filter(Exit::followsOwnEnd)
-        .flatMap(exit -> end(entry, exit).stream())
-        .allMatch(entry.from()::startsBy)) {
+    if (exits.stream().filter(Exit::followsOwnEnd).allMatch(exit -> lasts(entry, exit))) {
       return Optional.empty();
     }
     List<Moment> censors = new ArrayList<>();
@@ -137,13 +134,22 @@ final class Steps {
         .map(censor -> StepMatch.period(entry.from(), censor));
   }
 
+  private static boolean lasts(StepMatch entry, Exit exit) {
+    return !(exit instanceof Exit.Offset(Anchor from, long seconds))
+        || entry.from().isAtOrBefore(entry.forLength(from).plus(seconds));
+  }
+
   private Optional<Moment> end(StepMatch entry, Exit exit) {
+    return time(entry, exit).map(time -> time.asExitOf(entry.from()));
+  }
+
+  private Optional<Moment> time(StepMatch entry, Exit exit) {
     return switch (exit) {
-      case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).exitAfter(seconds));
+      case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).plus(seconds));
       case Exit.SpanEnd(Pattern spans) -> holding(spans, entry.from()).map(StepMatch::to);
       case Exit.Next(Pattern term) ->
           after(entry.start() - 1, rows(term, Guard.Tally.INSTANTS)).stream()
-              .map(next -> next.from().exitAfter(0))
+              .map(StepMatch::from)
               .findFirst();
     };
   }
@@ -195,7 +201,9 @@ final class Steps {
               .findAny()
               .isPresent();
       case Guard.Timed(Anchor edge, Range range, boolean relative, int ahead) ->
-          lies(row.at(edge), relative ? row.from() : Moment.written(0, ahead), range, false);
+          relative
+              ? lies(row.forLength(edge), row.from(), range, false)
+              : lies(row.at(edge), Moment.written(0, ahead), range, false);
       case Guard.Some(Guard.Count count, List<Guard> guards) ->
           count.admits(guards.stream().filter(each -> allows(each, row)).count());
     };

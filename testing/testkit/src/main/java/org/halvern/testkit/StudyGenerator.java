@@ -301,6 +301,32 @@ public final class StudyGenerator {
             " LASTING UNTIL THE END OF " + spans);
   }
 
+  /** One whose periods end and are clipped at times of day, in several zones. */
+  public String queryOfZonedPeriods() {
+    String periods = code();
+    for (int levels = 1 + random.nextInt(2); levels > 0; levels--) {
+      periods =
+          "(%s LASTING UNTIL %s%s%s)"
+              .formatted(
+                  periods,
+                  pick(exit(0), exit(0), "ITS END", pick("12", "36") + " HOURS AFTER " + anchor()),
+                  pick("", " JOINED WITHIN " + days(0)),
+                  pick("", " CLIPPED FROM %s", " CLIPPED TO %s")
+                      .formatted(pick(zonedTime(), '"' + date() + '"')));
+    }
+    return pick(
+        periods,
+        periods + " OR " + code(),
+        periods + " AND " + test(0),
+        periods + " AND " + anchor() + pick(" SINCE ", " UNTIL ") + zonedTime(),
+        code() + " AND DURING " + periods);
+  }
+
+  private String zonedTime() {
+    return "\"%sT%s%s\""
+        .formatted(date(), pick("00:00", "12:00", "20:00"), pick("+09:00", "-05:00", "+05:30"));
+  }
+
   private String pattern(int depth) {
     return switch (random.nextInt(8)) {
       case 0, 1 -> {

@@ -11,7 +11,11 @@ import org.halvern.model.query.Range;
 final class Clipping {
   private Clipping() {}
 
-  static Rows clipped(Rows rows, Range times, Range dates, Scratch scratch) {
+  static Rows clipped(Rows rows, Op.Clip clip, Scratch scratch) {
+    Range times = clip.times();
+    Range dates = clip.dates();
+    long ofFirstTime = Datings.of(Datings.TIMED, 0, clip.firstAhead());
+    long ofLastTime = Datings.of(Datings.TIMED, 0, clip.lastAhead());
     RowsBuilder clipped = new RowsBuilder(scratch);
     long ofLastDate = Datings.of(Datings.DATE_END, dates.max(), Times.startOfDay(dates.max()));
     for (int row = 0; row < rows.size; row++) {
@@ -20,16 +24,19 @@ final class Clipping {
       long end = rows.endsOrStarts()[row] - origin;
       long ofStart = rows.startDating(row);
       long ofEnd = rows.endDating(row);
-      if (start < times.min()) {
+      if (Datings.startsBy(start, ofStart, times.min() - 1, ofFirstTime)) {
         start = times.min();
-        ofStart = 0;
+        ofStart = ofFirstTime;
       }
-      if (!Datings.inOrder(end, ofEnd, times.max(), 0)) {
+      if (!Datings.inOrder(end, ofEnd, times.max(), ofLastTime)) {
+        if (!Datings.startsBy(start, ofStart, times.max(), ofLastTime)) {
+          continue;
+        }
         end = times.max();
-        ofEnd = 0;
+        ofEnd = ofLastTime;
       }
       if (dates.max() < FOREVER && !Datings.inOrder(end, ofEnd, dates.max(), ofLastDate)) {
-        if (!Datings.inOrder(start, ofStart, end, ofEnd)) {
+        if (isEmpty(start, ofStart, end, ofEnd)) {
           continue;
         }
         end = dates.max();
@@ -37,22 +44,24 @@ final class Clipping {
       }
       // An end in another zone, or after a date alone, can have an earlier date than the start.
       long localStart = Datings.local(start, ofStart);
-      if (!Datings.inOrder(start, ofStart, end, ofEnd)
+      if (isEmpty(start, ofStart, end, ofEnd)
           || localStart > dates.max()
           || Math.max(localStart, Datings.local(end, ofEnd)) < dates.min()) {
         continue;
       }
       if (localStart < dates.min()
           || (localStart == dates.min() && start <= localStart && Datings.isDate(ofStart))) {
-        // East of UTC, a period can end on the first date before that date's 00:00 UTC.
-        start =
-            localStart == dates.min()
-                ? start
-                : Math.min(Math.max(start, dates.min()), Datings.isDateEnd(ofEnd) ? FOREVER : end);
+        start = localStart == dates.min() ? start : dates.min();
         ofStart = Datings.of(Datings.FIRST_DATE, start, dates.min());
       }
       clipped.add(origin + start, origin + end, 0, 0, Datings.ofRow(ofStart, ofEnd));
     }
     return clipped.build();
+  }
+
+  /** East of UTC, a period can end on its first date before that date's 00:00 UTC. */
+  private static boolean isEmpty(long start, long ofStart, long end, long ofEnd) {
+    return !Datings.inOrder(start, ofStart, end, ofEnd)
+        && !Datings.startsBy(start, ofStart, end, ofEnd);
   }
 }

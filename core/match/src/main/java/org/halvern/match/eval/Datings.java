@@ -2,6 +2,7 @@ package org.halvern.match.eval;
 
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
+import org.halvern.model.Keys;
 import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 
@@ -10,8 +11,18 @@ import org.halvern.model.Times;
  * how far its local time lies from the instant. So an offset leaves it as it is. 0 is a time in
  * UTC. A row's dating holds that of its start and that of its end.
  *
- * <p>Two times are compared as instants, unless one is a {@link #DATE_END}. Then they are compared
- * by their {@link #clock}s. Those orders can disagree, so not every set of times can be sorted.
+ * <p>All comparing of edges follows these rules. Their orders can disagree, so not every set of
+ * times can be sorted.
+ *
+ * <ol>
+ *   <li>Two edges are compared as instants.
+ *   <li>But if one is a {@link #DATE_END}, they are compared by their {@link #clock}s. An exit on a
+ *       date alone is one too, and a time in a query has a clock as an event's does.
+ *   <li>Whether a span that starts on a {@link #FIRST_DATE} has {@link #startsBy begun} goes by
+ *       local time.
+ *   <li>The edge of joined periods has the utmost instant, and also the utmost local date, of their
+ *       edges.
+ * </ol>
  */
 public final class Datings {
   public static final int TIMED = 0;
@@ -95,6 +106,24 @@ public final class Datings {
   public static boolean inOrder(long one, long ofOne, long other, long ofOther) {
     boolean byClocks = isDateEnd(ofOne) || isDateEnd(ofOther);
     return byClocks ? clock(one, ofOne) <= clock(other, ofOther) : one <= other;
+  }
+
+  /** Whether a span that starts so has begun at the other time. */
+  static boolean startsBy(long start, long ofStart, long other, long ofOther) {
+    return isFirstDate(ofStart)
+        ? local(start, ofStart) <= local(other, ofOther)
+        : inOrder(start, ofStart, other, ofOther);
+  }
+
+  /** The local date of one of the {@link Keys}, as the key of its 00:00. */
+  static long dateOfKey(long key, long dating) {
+    long origin = Keys.origin(key);
+    return origin + Times.startOfDay(local(key - origin, dating));
+  }
+
+  /** For a time that takes another's kind and local time, and keeps its own instant. */
+  static long withClockOf(long time, long other, long ofOther) {
+    return of(kind(ofOther), time, local(other, ofOther));
   }
 
   /**

@@ -11,7 +11,6 @@ import org.halvern.match.plan.Program;
 import org.halvern.match.plan.Unit;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
-import org.halvern.model.Times;
 import org.halvern.model.query.Range;
 import org.jspecify.annotations.Nullable;
 
@@ -126,8 +125,7 @@ public final class Evaluator {
       case Op.Join join -> SpanSweeps.joined(rows(join.of(), isNeeded), join.gap(), scratch);
       case Op.United united ->
           SpanSweeps.united(rows(united.of(), isNeeded), united.gap(), scratch);
-      case Op.Clip clip ->
-          Clipping.clipped(rows(clip.of(), isNeeded), clip.times(), clip.dates(), scratch);
+      case Op.Clip clip -> Clipping.clipped(rows(clip.of(), isNeeded), clip, scratch);
       case Op.Instants instants -> Sweeps.distinctStarts(rows(instants.of(), isNeeded), scratch);
       case Op.Earliest earliest -> {
         ChainSearch search = search(earliest.conditions(), isNeeded);
@@ -281,7 +279,9 @@ public final class Evaluator {
                 datings(own.end()));
         case Op.AfterEnd after -> afterEnds(after.seconds());
         case Op.OwnDate _ -> localDates();
-        case Op.Fixed fixed -> new Column(origins(), fixed.time(), true);
+        case Op.Fixed fixed -> fixed(fixed);
+        case Op.AsExit exit -> PeriodEnds.asExits(rows, time(exit.time()), scratch);
+        case Op.EndForLength _ -> PeriodEnds.forLengths(rows, compute(new Op.Own(true)), scratch);
         case Op.Plus plus -> {
           Column of = time(plus.time());
           yield new Column(of.values(), of.offset() + plus.seconds(), of.sorted(), of.datings());
@@ -298,6 +298,14 @@ public final class Evaluator {
             Covers.of(rows, operand(cover.joined()), time(cover.at()), cover, scratch);
         case Op.Birthday birthday -> birthdays(time(birthday.birth()), birthday);
       };
+    }
+
+    private Column fixed(Op.Fixed op) {
+      long[] datings = op.ahead() == 0 ? null : scratch.longs(size);
+      if (datings != null) {
+        Arrays.fill(datings, 0, size, Datings.of(Datings.TIMED, 0, op.ahead()));
+      }
+      return new Column(origins(), op.time(), true, datings);
     }
 
     private long[] origins() {
@@ -331,10 +339,7 @@ public final class Evaluator {
     private Column localDates() {
       long[] dates = scratch.longs(size);
       for (int row = 0; row < size; row++) {
-        long origin = Keys.origin(rows.starts[row]);
-        dates[row] =
-            origin
-                + Times.startOfDay(Datings.local(rows.starts[row] - origin, rows.startDating(row)));
+        dates[row] = Datings.dateOfKey(rows.starts[row], rows.startDating(row));
       }
       return new Column(dates, 0, false);
     }

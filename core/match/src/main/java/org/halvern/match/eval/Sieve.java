@@ -35,7 +35,7 @@ sealed interface Sieve {
   private static Sieve until(Program program, int time, long seconds) {
     return program.op(time) instanceof Op.Find(int among, int from, int n)
             && n == 1
-            && program.op(from).equals(new Op.Fixed(-FOREVER))
+            && program.op(from).equals(new Op.Fixed(-FOREVER, 0))
         ? new Until(among, seconds)
         : new Nothing();
   }

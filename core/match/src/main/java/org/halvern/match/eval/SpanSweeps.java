@@ -33,14 +33,28 @@ public final class SpanSweeps {
           for (int row = from; row < to; row++) {
             end.add(ownEnds[row], rows.endDating(row));
           }
+          end.reachLatestDate(rows, from, to);
           int at = count[0]++;
           starts[at] = rows.starts[from];
           ends[at] = end.time();
           if (datings != null) {
-            datings[at] = Datings.ofRow(rows.startDating(from), end.dating());
+            datings[at] = Datings.ofRow(ofJoinedStart(rows, from, to), end.dating());
           }
         });
     return new Rows(starts, count[0], ends, null, null, datings);
+  }
+
+  /** A later start in another zone can have an earlier local date. */
+  private static long ofJoinedStart(Rows rows, int from, int to) {
+    long dating = rows.startDating(from);
+    long earliest = Datings.dateOfKey(rows.starts[from], dating);
+    for (int row = from + 1; row < to; row++) {
+      if (localStart(rows, row) < earliest) {
+        earliest = localStart(rows, row);
+        dating = Datings.withClockOf(rows.starts[from], rows.starts[row], rows.startDating(row));
+      }
+    }
+    return dating;
   }
 
   /** See {@link Op.United}. */

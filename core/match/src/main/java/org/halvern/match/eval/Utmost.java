@@ -2,6 +2,8 @@ package org.halvern.match.eval;
 
 import java.util.function.IntFunction;
 import org.halvern.match.plan.Op;
+import org.halvern.model.Keys;
+import org.halvern.model.Times;
 
 /** The latest or earliest of some times with {@link Datings}, in whatever order they come. */
 final class Utmost {
@@ -27,6 +29,36 @@ final class Utmost {
       found[kind] = true;
       times[kind] = time;
       datings[kind] = dating;
+    }
+  }
+
+  /**
+   * Once the ends of some rows are added: an earlier one in another zone can have a later local
+   * date, and then lends the latest instant its clock.
+   */
+  void reachLatestDate(Rows rows, int from, int to) {
+    if (!found[0] || rows.datings == null) {
+      return;
+    }
+    long[] ends = rows.endsOrStarts();
+    long origin = Keys.origin(rows.starts[from]);
+    long reached =
+        origin
+            + Times.startOfDay(Datings.local(times[0] - origin, datings[0]))
+            + Times.SECONDS_PER_DAY
+            - 1;
+    for (int row = from; row < to; row++) {
+      long local = Datings.local(ends[row], rows.endDating(row));
+      if (!Datings.isDateEnd(rows.endDating(row)) && local > reached) {
+        reached = local;
+        datings[0] = Datings.withClockOf(times[0], ends[row], rows.endDating(row));
+      }
+    }
+    // Hours after a date end, its clock runs into a date that it does not count as reaching.
+    if (winner() == 1
+        && Datings.local(times[1], datings[1]) < Datings.dateOfKey(times[0], datings[0])) {
+      times[0] += Datings.clock(times[1], datings[1]) - Datings.clock(times[0], datings[0]);
+      found[1] = false;
     }
   }
 

@@ -250,6 +250,8 @@ public final class Blur {
           Op.United _,
           Op.Clip _,
           Op.AfterEnd _,
+          Op.AsExit _,
+          Op.EndForLength _,
           Op.Cover _,
           Op.NarrowCount _ ->
           throw new IllegalArgumentException("only a plain chain can be blurred");

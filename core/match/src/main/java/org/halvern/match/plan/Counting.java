@@ -32,24 +32,35 @@ final class Counting {
   }
 
   /** Whether the index takes more of some pattern than the count does. */
-  static boolean needsMoreForStarts(Cohort cohort) {
+  static boolean needsMoreForIndex(Cohort cohort, boolean dated) {
     return switch (cohort) {
-      case Cohort.Matching(Pattern pattern) -> needsMoreForStarts(pattern);
-      case Cohort.Union union -> union.branches().stream().anyMatch(Counting::needsMoreForStarts);
-      case Cohort.Intersection all -> needsMoreForStarts(all.included().getFirst());
+      case Cohort.Matching(Pattern pattern) -> needsMoreForIndex(pattern, dated);
+      case Cohort.Union union ->
+          union.branches().stream().anyMatch(each -> needsMoreForIndex(each, dated));
+      case Cohort.Intersection all -> needsMoreForIndex(all.included().getFirst(), dated);
     };
   }
 
-  private static boolean needsMoreForStarts(Pattern pattern) {
-    Pattern starts = forStarts(pattern);
+  private static boolean needsMoreForIndex(Pattern pattern, boolean dated) {
+    Pattern starts = forIndex(pattern, dated);
     return starts instanceof Pattern.Alternatives any
-        ? any.branches().stream().anyMatch(Counting::needsMoreForStarts)
+        ? any.branches().stream().anyMatch(each -> needsMoreForIndex(each, dated))
         : !starts.equals(forMembers(starts))
             || (starts instanceof Pattern.Periods periods && periods.isClipped());
   }
 
+  /**
+   * One that also has the same index.
+   *
+   * @param dated whether that has a local date beside its instant. A period's may be that of a
+   *     later entry.
+   */
+  static Pattern forIndex(Pattern pattern, boolean dated) {
+    return dated ? pattern : forStarts(pattern);
+  }
+
   /** One that also has the same earliest start. */
-  static Pattern forStarts(Pattern pattern) {
+  private static Pattern forStarts(Pattern pattern) {
     if (!(pattern instanceof Pattern.Periods periods) || periods.isClipped()) {
       return pattern;
     }

@@ -3,6 +3,7 @@ package org.halvern.match.plan;
 import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.model.Keys;
+import org.halvern.model.query.AddedIn;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Range;
 
@@ -51,8 +52,13 @@ public sealed interface Op {
    */
   record United(int of, long gap, boolean hasDateEnds) implements Rows {}
 
-  /** Periods cut to some times, and then to some local dates. */
-  record Clip(int of, Range times, Range dates) implements Rows {}
+  /**
+   * Periods cut to some times, whose clocks are so many seconds ahead of UTC, and then to some
+   * local dates.
+   */
+  record Clip(
+      int of, Range times, Range dates, @AddedIn(8) int firstAhead, @AddedIn(8) int lastAhead)
+      implements Rows {}
 
   /** The distinct starts, and nothing else of the rows. */
   record Instants(int of) implements Rows {}
@@ -103,7 +109,21 @@ public sealed interface Op {
   /** The local date of the row's start. */
   record OwnDate() implements Time {}
 
-  record Fixed(long time) implements Time {}
+  /**
+   * @param ahead by how many seconds its clock is ahead of UTC
+   */
+  record Fixed(long time, @AddedIn(8) int ahead) implements Time {}
+
+  /** The time as the row's exit: a date alone then holds its whole day, as a stored end does. */
+  @AddedIn(8)
+  record AsExit(int time) implements Time {}
+
+  /**
+   * The row's own end, for comparing with its start. East of UTC, a period can end on the date that
+   * it is clipped to before that date's 00:00 UTC. It then lasts no time, and not less.
+   */
+  @AddedIn(8)
+  record EndForLength() implements Time {}
 
   record Plus(int time, long seconds) implements Time {}
 
@@ -147,7 +167,8 @@ public sealed interface Op {
 
   default List<Integer> operands() {
     return switch (this) {
-      case Select _, Own _, AfterEnd _, OwnDate _, Fixed _ -> List.of();
+      case Select _, Own _, AfterEnd _, OwnDate _, Fixed _, EndForLength _ -> List.of();
+      case AsExit exit -> List.of(exit.time());
       case United united -> List.of(united.of());
       case Clip clip -> List.of(clip.of());
       case Union union -> union.of();

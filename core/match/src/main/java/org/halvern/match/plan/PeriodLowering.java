@@ -30,7 +30,13 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
 
   int clipped(int rows, Pattern.Periods periods) {
     return periods.isClipped()
-        ? ops.add(new Op.Clip(rows, periods.clip(), periods.clipDates()))
+        ? ops.add(
+            new Op.Clip(
+                rows,
+                periods.clip(),
+                periods.clipDates(),
+                periods.firstAhead(),
+                periods.lastAhead()))
         : rows;
   }
 
@@ -47,8 +53,8 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
     List<Integer> inTime = new ArrayList<>();
     for (Exit exit : periods.exits()) {
       exits.add(time(exit, dated));
-      if (exit instanceof Exit.Offset) {
-        inTime.add(ops.inOrder(ops.start(), exits.getLast()));
+      if (exit instanceof Exit.Offset(Anchor from, long seconds)) {
+        inTime.add(steps.lastsUntil(from, seconds));
       }
     }
     int lasts = ops.add(new Op.Some(inTime.size(), List.copyOf(inTime)));
@@ -65,8 +71,8 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
     List<Integer> censors = new ArrayList<>();
     List<Integer> others = new ArrayList<>(List.of(ops.fixed(FOREVER)));
     for (Exit exit : exits) {
-      if (exit.followsOwnEnd()) {
-        backward.add(ops.not(ops.inOrder(ops.start(), time(exit, dated))));
+      if (exit instanceof Exit.Offset(Anchor from, long seconds) && exit.followsOwnEnd()) {
+        backward.add(ops.not(steps.lastsUntil(from, seconds)));
       } else {
         (exit instanceof Exit.Next ? censors : others).add(time(exit, dated));
       }
@@ -78,13 +84,14 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
   }
 
   private int time(Exit exit, boolean dated) {
-    return switch (exit) {
-      case Exit.Offset(Anchor from, long seconds) -> ops.after(from, seconds);
-      case Exit.Next(Pattern term) ->
-          ops.add(new Op.Find(steps.rows(term, Need.NOTHING.datedIf(dated)), ops.start(), 1));
-      case Exit.SpanEnd(Pattern spans) ->
-          ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER));
-    };
+    return steps.asExit(
+        switch (exit) {
+          case Exit.Offset(Anchor from, long seconds) -> ops.after(from, seconds);
+          case Exit.Next(Pattern term) ->
+              ops.add(new Op.Find(steps.rows(term, Need.NOTHING.datedIf(dated)), ops.start(), 1));
+          case Exit.SpanEnd(Pattern spans) ->
+              ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER));
+        });
   }
 
   /** The first steps of matches. A sequence keeps only instants, so each is read again for more. */

@@ -65,9 +65,9 @@ final class Polarity {
       }
       case Op.Fixed _, Op.OwnDate _, Op.Condition _ -> 0;
       case Op.Earliest earliest -> rows(earliest.all(), direction, 0);
-      case Op.AfterEnd _ -> direction;
+      case Op.AfterEnd _, Op.EndForLength _ -> direction;
       case Op.Own own -> own.end() ? direction : 0;
-      case Op.Union _, Op.Plus _, Op.Extreme _, Op.Some _ ->
+      case Op.Union _, Op.Plus _, Op.AsExit _, Op.Extreme _, Op.Some _ ->
           op.operands().stream()
               .mapToInt(each -> visit(each, direction, ofEnds))
               .reduce(0, (a, b) -> a | b);

@@ -96,7 +96,7 @@ final class ProgramBuilder {
   }
 
   int fixed(long time) {
-    return add(new Op.Fixed(time));
+    return add(new Op.Fixed(time, 0));
   }
 
   /** An offset of plus or minus FOREVER gives an open end. */

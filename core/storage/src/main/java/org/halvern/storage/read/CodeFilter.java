@@ -82,7 +82,7 @@ public final class CodeFilter {
   static CodeFilter of(Selector selector, @Nullable CodeNumbers codes, Lists lists) {
     List<FilteredSet> sets = new ArrayList<>();
     boolean isSmall = selector instanceof Selector.Codes few && few.set().size() <= FEW_CODES;
-    FilteredRanges flat = flatten(selector, lists, isSmall ? null : sets);
+    FilteredRanges flat = flatten(selector, lists, new RowCodeTests(), isSmall ? null : sets);
     return new CodeFilter(flat, new LinkedHashSet<>(sets), codes);
   }
 
@@ -150,7 +150,7 @@ public final class CodeFilter {
    * @param sets takes the packed sets. If it is null, they become ranges too
    */
   private static FilteredRanges flatten(
-      Selector selector, Lists lists, @Nullable List<FilteredSet> sets) {
+      Selector selector, Lists lists, RowCodeTests rows, @Nullable List<FilteredSet> sets) {
     Cancellation.check();
     return switch (selector) {
       case Selector.Named code -> FilteredRanges.of(List.of(code));
@@ -161,12 +161,12 @@ public final class CodeFilter {
         sets.add(new FilteredSet(codes, EventFilter.Constant.ALL));
         yield FilteredRanges.of(List.of());
       }
-      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches, lists, sets);
-      case Selector.Except except -> ofExcept(except, lists);
+      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches, lists, rows, sets);
+      case Selector.Except except -> ofExcept(except, lists, rows);
       case Selector.Filtered filtered -> {
         EventFilter filter = testOf(filtered);
         int before = sets == null ? 0 : sets.size();
-        FilteredRanges ranges = flatten(filtered.of(), lists, sets);
+        FilteredRanges ranges = flatten(filtered.of(), lists, rows, sets);
         if (sets != null) {
           sets.subList(before, sets.size()).replaceAll(set -> set.restrict(filter));
         }
@@ -176,7 +176,7 @@ public final class CodeFilter {
     };
   }
 
-  private static EventFilter testOf(Selector.Filtered filtered) {
+  static EventFilter testOf(Selector.Filtered filtered) {
     return switch (filtered) {
       case Selector.Valued valued -> filterOf(valued);
       case Selector.Dated(Selector _, long since, long until, boolean byDate) ->
@@ -189,6 +189,7 @@ public final class CodeFilter {
           Selector.EndOf _,
           Selector.Written _,
           Selector.Today _,
+          Selector.Hidden _,
           Selector.AtHome _ ->
           throw notForStorage();
     };
@@ -198,13 +199,20 @@ public final class CodeFilter {
     return new IllegalArgumentException("this must be worked out before storage sees it");
   }
 
-  private static FilteredRanges ofExcept(Selector.Except except, Lists lists) {
-    FilteredRanges rejected = flatten(except.rejected(), lists, null);
+  private static FilteredRanges ofExcept(Selector.Except except, Lists lists, RowCodeTests rows) {
+    FilteredRanges rejected = flatten(except.rejected(), lists, rows, null);
     FilteredRanges byOwnCode =
-        flatten(except.accepted(), lists, null)
+        flatten(except.accepted(), lists, rows, null)
             .combine(rejected, (kept, dropped) -> EventFilter.both(kept, EventFilter.not(dropped)));
-    return byOwnCode.restrict(
-        EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected, List.of(), null))));
+    EventFilter byRowCodes =
+        RowCodeTests.hasExcept(except.rejected())
+            ? rows.of(except.rejected(), plain -> underRowCodes(flatten(plain, lists, rows, null)))
+            : underRowCodes(rejected);
+    return byOwnCode.restrict(EventFilter.not(byRowCodes));
+  }
+
+  private static EventFilter underRowCodes(FilteredRanges selector) {
+    return new EventFilter.UnderRowCodes(new CodeFilter(selector, List.of(), null));
   }
 
   private static EventFilter filterOf(Selector.Valued valued) {
@@ -216,14 +224,14 @@ public final class CodeFilter {
   }
 
   private static FilteredRanges ofBranches(
-      List<Selector> branches, Lists lists, @Nullable List<FilteredSet> sets) {
+      List<Selector> branches, Lists lists, RowCodeTests rows, @Nullable List<FilteredSet> sets) {
     List<Selector.Named> names = new ArrayList<>();
     List<FilteredRanges> parts = new ArrayList<>();
     for (Selector branch : branches) {
       if (branch instanceof Selector.Named name) {
         names.add(name);
       } else {
-        parts.add(flatten(branch, lists, sets));
+        parts.add(flatten(branch, lists, rows, sets));
       }
     }
     parts.add(lists.rangesOf(names));

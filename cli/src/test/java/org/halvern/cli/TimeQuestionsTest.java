@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.client.Answer;
 import org.halvern.client.CodeAtSite;
@@ -74,6 +75,7 @@ class TimeQuestionsTest {
     Answer.Complete answer = ask(QueryRequest.of(WAITING).newSince(before).with("attrition", true));
     assertThat(answer.members()).containsExactlyInAnyOrder("corrected", "fresh");
     assertThat(answer.left()).isOne();
+    CLUSTER.run("verify", since, WAITING + "; REPORT \"A\" AT ANY TIME CALLED \"All\"").succeeded();
     assertThat(answer.body().get("attrition").findValuesAsText("count"))
         .containsExactly("4", "3", "2");
     assertThat(CLUSTER.run("query", since, WAITING).succeeded().out())
@@ -216,5 +218,24 @@ class TimeQuestionsTest {
   private static String inBrief(CodeAtSite row) {
     return "%s %s %d".formatted(row.code(), row.site(), row.patients().orElseThrow())
         + row.from().map(from -> " " + from + " " + row.to().orElseThrow()).orElse("");
+  }
+
+  @Test
+  void aRareOutcomeIsNotShownAsNone() throws IOException {
+    load(
+        "a",
+        "rare",
+        IntStream.range(0, 2500)
+                .mapToObj(id -> "rare" + id + ",ENROLLED,2000-01-01 ")
+                .collect(Collectors.joining())
+            + "rare0,RARE,2003-12-31");
+    String text =
+        """
+        BY DAY; "ENROLLED" LASTING UNTIL 1461 DAYS AFTER IT;
+        REPORT "RARE" AT ANY TIME CALLED "Ever"; REPORT TIME TO "RARE" CALLED "Rare";
+        """;
+    assertThat(CLUSTER.run("query", text).succeeded().out())
+        .contains("Ever (0.040%)", "0.010 in 100 person-years");
+    CLUSTER.run("unload", "--site", "a", "--source", "rare").succeeded();
   }
 }

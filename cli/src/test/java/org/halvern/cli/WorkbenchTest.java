@@ -258,7 +258,7 @@ class WorkbenchTest extends WorkbenchFixture {
     assertThat(browser.all("#timeline .band.during")).isNotEmpty();
     browser.click("Run");
     browser.sees(".count", "1");
-    browser.sees(".person-time", "0.1 person-years in 1 period");
+    browser.sees(".person-time", "0.08 person-years in 1 period");
     browser.sees("#breakdown", "Sex", "female", "1", "Age", "Year", "2020");
     assertThat(browser.text("#unknown-codes, .unmatched")).isEmpty();
   }

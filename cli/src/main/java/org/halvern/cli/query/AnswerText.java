@@ -152,8 +152,8 @@ final class AnswerText {
       long open = breakdown.path("openPeriods").asLong();
       out.printf(
           Locale.ROOT,
-          "Person-years: %,.1f in %s%s%n",
-          breakdown.path("personYears").asDouble(),
+          "Person-years: %s in %s%s%n",
+          Figures.shown(breakdown.path("personYears").asDouble(), 1, 1),
           counted(breakdown.path("periods").asLong() - open, "period"),
           open == 0 ? "" : ", besides " + counted(open, "period") + " with no end");
     }

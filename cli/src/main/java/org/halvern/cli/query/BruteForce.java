@@ -1,5 +1,6 @@
 package org.halvern.cli.query;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.BufferedInputStream;
@@ -35,13 +36,15 @@ final class BruteForce implements EventSink, AutoCloseable {
 
   private final Reference reference;
   private final ReportSums reports;
+  private final Set<String> earlier;
   private final Path folder = Files.createTempDirectory("halvern-verify");
   private final List<Pile> piles = new ArrayList<>();
 
   /**
-   * @param reports is given each member
+   * @param reports is given each member but the earlier ones
    */
-  BruteForce(Reference reference, ReportSums reports) throws IOException {
+  BruteForce(Reference reference, ReportSums reports, Set<String> earlier) throws IOException {
+    this.earlier = earlier;
     this.reports = reports;
     this.reference = reference;
     folder.toFile().deleteOnExit(); // For Ctrl-C.
@@ -85,7 +88,9 @@ final class BruteForce implements EventSink, AutoCloseable {
       throw new UncheckedIOException(e);
     }
     timelines.values().removeIf(timeline -> !reference.isMember(timeline));
-    timelines.values().forEach(timeline -> reference.report(timeline, reports));
+    Maps.filterKeys(timelines, patient -> !earlier.contains(patient))
+        .values()
+        .forEach(timeline -> reference.report(timeline, reports));
     progress.add(1);
     return List.copyOf(timelines.keySet());
   }

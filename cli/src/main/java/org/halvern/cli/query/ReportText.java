@@ -25,7 +25,7 @@ final class ReportText {
         String share =
             answer.isBlurred() || members == 0
                 ? ""
-                : String.format(Locale.ROOT, " (%.1f%%)", 100.0 * count.asLong() / members);
+                : " (%s%%)".formatted(Figures.shown(100.0 * count.asLong() / members, 1, 2));
         out.printf("%14s  %s%s%n", shownCount(count), name, share);
       } else {
         out.printf(
@@ -43,11 +43,10 @@ final class ReportText {
     double years = report.path("personYears").asDouble();
     return years == 0
         ? ""
-        : String.format(
-            Locale.ROOT,
-            " for %,.1f person-years: %,.1f in 100 person-years",
-            years,
-            100 * report.path("events").asDouble() / years);
+        : " for %s person-years: %s in 100 person-years"
+            .formatted(
+                Figures.shown(years, 1, 1),
+                Figures.shown(100 * report.path("events").asDouble() / years, 1, 2));
   }
 
   private static void printCurve(JsonNode curve, PrintWriter out) {
@@ -59,10 +58,10 @@ final class ReportText {
       JsonNode day = curve.get(line * (curve.size() - 1) / Math.max(1, shown - 1));
       out.printf(
           Locale.ROOT,
-          "%22s %12s %10.4f%n",
+          "%22s %12s %10s%n",
           shownCount(day.path("day")),
           shownCount(day.path("atRisk")),
-          day.path("survival").asDouble());
+          Figures.shown(day.path("survival").asDouble(), 4, 1));
     }
     if (shown < curve.size()) {
       out.printf(Locale.ROOT, "%16sThe JSON has all %,d days.%n", "", curve.size());

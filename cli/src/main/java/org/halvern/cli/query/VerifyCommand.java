@@ -76,7 +76,7 @@ public final class VerifyCommand extends HalvernCommand {
       }
       Set<String> earlier = newSince == null ? Set.of() : membersOn(newSince, client, asked);
       var reports = new ReportSums();
-      Set<String> all = bruteForce(client, parse(client, asked, answer), answer, reports);
+      Set<String> all = bruteForce(client, parse(client, asked, answer), answer, reports, earlier);
       Set<String> expected = Sets.difference(all, earlier);
       out().println("Snapshot:    " + answer.snapshotId());
       out().println("Cluster:     " + counted(complete.count(), "patient"));
@@ -112,7 +112,8 @@ public final class VerifyCommand extends HalvernCommand {
       throws IOException {
     // Any query describes the snapshot.
     Answer described = client.query(QueryRequest.of("\"PERSON:death\"").atSnapshot(id));
-    return bruteForce(client, parse(client, asked, described), described, new ReportSums());
+    return bruteForce(
+        client, parse(client, asked, described), described, new ReportSums(), Set.of());
   }
 
   private static ReportSums sumsOf(List<ReportResult> results) {
@@ -177,11 +178,15 @@ public final class VerifyCommand extends HalvernCommand {
   }
 
   private Set<String> bruteForce(
-      HalvernClient client, ParsedQuery query, Answer answer, ReportSums reports)
+      HalvernClient client,
+      ParsedQuery query,
+      Answer answer,
+      ReportSums reports,
+      Set<String> earlier)
       throws IOException {
     // An export still has the withdrawn patients who are not erased.
     Withdrawals withdrawn = new WithdrawalsClient(client).list();
-    try (var bruteForce = new BruteForce(new Reference(query.query()), reports)) {
+    try (var bruteForce = new BruteForce(new Reference(query.query()), reports, earlier)) {
       try (var progress = ProgressDisplay.of(err(), "Reading events", ProgressDisplay.UNKNOWN)) {
         List.copyOf(answer.versions().keySet()).parallelStream()
             .filter(sites::includes)

@@ -1,6 +1,6 @@
 // Draws a Kaplan-Meier curve with its numbers at risk. It needs no style sheet, so it can be saved.
 
-import { shown } from "./dom.js";
+import { figure, shown } from "./dom.js";
 
 /** @import { Day } from "./types.js" */
 
@@ -35,7 +35,7 @@ export function drawCurve(name, days) {
     .filter((each) => each.events > 0 || each === last)
     .map(({ day, survival }) => `H${x(day).toFixed(1)}V${y(survival).toFixed(1)}`);
   const line = { d: `M${LEFT} ${TOP}${steps.join("")}`, fill: "none", stroke: "#1f968a" };
-  const ending = `${(100 * last.survival).toFixed(1)}% after day ${shown(last.day)}`;
+  const ending = `${figure(100 * last.survival, 2)}% after day ${shown(last.day)}`;
   const title = name.length > LONGEST_TITLE ? `${name.slice(0, LONGEST_TITLE)}…` : name;
   return shape(
     "svg",

@@ -57,6 +57,17 @@ export function shown(count) {
 }
 
 /**
+ * With one decimal, or with more if it would have fewer significant digits than these.
+ * @param {number} number
+ * @param {number} digits
+ */
+export function figure(number, digits) {
+  const decimals = number === 0 ? 1 : Math.max(1, digits - 1 - Math.floor(Math.log10(number)));
+  const places = { minimumFractionDigits: decimals, maximumFractionDigits: decimals };
+  return number.toLocaleString("en-US", places);
+}
+
+/**
  * @param {import("./types.js").Count} count
  * @param {string} noun
  */

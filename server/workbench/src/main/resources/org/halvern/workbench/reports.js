@@ -2,7 +2,7 @@
 
 import { drawCurve } from "./curve.js";
 import { digest } from "./digest.js";
-import { button, element, save, table } from "./dom.js";
+import { button, element, figure, save, table } from "./dom.js";
 import { countIn } from "./result.js";
 
 /** @import { Complete, Question, TimeTo } from "./types.js" */
@@ -33,7 +33,7 @@ function tables(answer) {
     .map(({ name, count }) => [
       name,
       countIn(answer, count),
-      !blurred && !!members && `${fixed((100 * Number(count)) / Number(members))}%`,
+      !blurred && !!members && `${figure((100 * Number(count)) / Number(members), 2)}%`,
     ]);
   const outcomes = reports
     .filter((report) => "people" in report)
@@ -41,8 +41,8 @@ function tables(answer) {
       name,
       countIn(answer, people),
       countIn(answer, events),
-      personYears !== undefined && fixed(personYears),
-      !!personYears && fixed((100 * Number(events)) / personYears),
+      personYears !== undefined && figure(personYears, 1),
+      !!personYears && figure((100 * Number(events)) / personYears, 2),
     ]);
   const rates = blurred ? ["", ""] : ["Person-years", "Per 100 years"];
   return [
@@ -96,9 +96,4 @@ function csv(rows) {
       : `${value}`;
   const lines = rows.map((row) => `${row.map(cell).join(",")}\n`);
   return new Blob(lines, { type: "text/csv" });
-}
-
-/** @param {number} number */
-function fixed(number) {
-  return number.toLocaleString("en-US", { minimumFractionDigits: 1, maximumFractionDigits: 1 });
 }

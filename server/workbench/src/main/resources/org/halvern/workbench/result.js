@@ -2,7 +2,7 @@
 
 import { asRefusal, exportCohort, token } from "./api.js";
 import { digest } from "./digest.js";
-import { button, byId, counted, element, save, shown } from "./dom.js";
+import { button, byId, counted, element, figure, save, shown } from "./dom.js";
 import { linkTo } from "./link.js";
 import { NO_CONCEPT } from "./quoted.js";
 
@@ -120,7 +120,7 @@ function change(answer, { question, run }) {
 function personTime({ breakdown }) {
   if (breakdown?.periods === undefined) return undefined;
   const { periods, openPeriods, personYears = 0 } = breakdown;
-  const years = personYears.toLocaleString("en-US", { maximumFractionDigits: 1 });
+  const years = figure(personYears, 1);
   return element(
     "p",
     "person-time",

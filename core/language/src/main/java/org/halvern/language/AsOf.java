@@ -6,9 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import org.antlr.v4.runtime.Token;
 import org.halvern.language.grammar.QueryParser.AsOfContext;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.Range;
+import org.halvern.model.query.Selector;
 import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +70,28 @@ record AsOf(String header, long day) {
                     periods.withClips(
                         ofDates ? periods.clip() : periods.clip().intersection(cut),
                         ofDates ? periods.clipDates().intersection(cut) : periods.clipDates())));
+  }
+
+  /** Whoever has only a vague birth, which yields to a hidden one, has no event and no TODAY. */
+  Cohort withoutTheUnborn(Cohort cohort) {
+    var settling =
+        new Guard.Parts() {
+          @Override
+          public Selector selector(Selector term) {
+            return term;
+          }
+
+          @Override
+          public Pattern term(Pattern term) {
+            return term instanceof Pattern.Each(Selector.Today today)
+                ? new Pattern.Births(today)
+                : Patterns.map(term, this);
+          }
+        };
+    return header.isEmpty()
+        ? cohort
+        : cohort.mapPatterns(
+            pattern -> Patterns.startsWithToday(pattern) ? settling.term(pattern) : pattern);
   }
 
   /** What the reading says of it. */

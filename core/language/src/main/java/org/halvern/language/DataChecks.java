@@ -1,6 +1,8 @@
 package org.halvern.language;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +45,7 @@ public final class DataChecks {
   private final List<Selector> eventProbes = new ArrayList<>();
   private final List<Selector> unitProbes = new ArrayList<>();
   private final Map<String, Integer> probesByCode = new LinkedHashMap<>();
+  private final ListMultimap<String, Integer> probesById = ArrayListMultimap.create();
   private final List<Map.Entry<String, Integer>> probesByTag = new ArrayList<>();
   private final List<Compared> comparisons = new ArrayList<>();
   private final List<PairChecks> pairs = new ArrayList<>();
@@ -67,6 +70,7 @@ public final class DataChecks {
 
   /**
    * @param writtenCodes each code and prefix as written, and what it stands for
+   * @param rowsById the rows that each of those also finds by their concepts' ids
    * @param writtenTags each tag as written, and the events that would have it
    * @param askedOfTables the codes that are looked for AS WRITTEN in one OMOP table
    * @param copies of a filter: itself, and the same on any other branches that its text applies to
@@ -74,12 +78,14 @@ public final class DataChecks {
   DataChecks(
       Query query,
       Map<String, Selector> writtenCodes,
+      Multimap<String, Selector> rowsById,
       ListMultimap<String, Selector> writtenTags,
       List<Selector> askedOfTables,
       Function<Selector, List<Selector>> copies,
       BiFunction<Selector, String, Refusal> refuse) {
     this.refuse = refuse;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
+    rowsById.forEach((text, rows) -> probesById.put(text, probe(rows)));
     writtenTags.forEach((text, holders) -> probesByTag.add(Map.entry(text, probe(holders))));
     addComparisons(query, copies);
     addMeasurements(new Measurements(query.cohort(), copies));
@@ -247,7 +253,9 @@ public final class DataChecks {
 
   /** The codes and prefixes, as written, that no site which answered has. */
   public List<String> unmatchedCodes(Census census) {
-    return unmatched(probesByCode.entrySet(), census);
+    return unmatched(probesByCode.entrySet(), census).stream()
+        .filter(code -> probesById.get(code).stream().noneMatch(census::hasEvents))
+        .toList();
   }
 
   /** The tags, as {@code key=value} or a number's key, that no event of their codes has. */

@@ -43,6 +43,7 @@ final class Flattener {
   private final List<Selector> filters = new ArrayList<>();
   private final WrittenTags tags;
   private final WrittenSets sets;
+  private final RowsById rowsById;
 
   /** A huge query is not searched to its end. */
   private long valuesNoted;
@@ -52,6 +53,7 @@ final class Flattener {
     this.vocabulary = vocabulary;
     this.asWritten = asWritten;
     this.sets = new WrittenSets(vocabulary, rules);
+    this.rowsById = new RowsById(sets);
     this.tags = new WrittenTags(asWritten);
   }
 
@@ -84,6 +86,10 @@ final class Flattener {
   /** The codes that were asked for AS WRITTEN in one table. */
   List<Selector> askedOfTables() {
     return ofTables;
+  }
+
+  RowsById rowsById() {
+    return rowsById;
   }
 
   WrittenTags tags() {
@@ -124,6 +130,9 @@ final class Flattener {
             : new Selector.AnyOf(List.copyOf(branches));
       }
       case Selector.TagIn(Selector of, String key, Selector set, boolean negated) -> {
+        if (asWritten) {
+          rowsById.note((Selector.TagIn) written);
+        }
         Set<String> values = valuesOf(set);
         Optional<String> ofCode = asWritten ? AsWritten.codeTagOf(key) : Optional.empty();
         if (ofCode.isPresent()) {
@@ -282,11 +291,10 @@ final class Flattener {
     return shared.add(qualifier, text.substring(qualifier.length()), isTyped);
   }
 
-  /** What a set of codes leaves out is not looked for in the data. */
   private void note(Selector written, List<String> qualifiers) {
     switch (written) {
-      case Selector.AnyOf any -> any.branches().forEach(each -> note(each, qualifiers));
-      case Selector.Except except -> note(except.accepted(), qualifiers);
+      case Selector.AnyOf _, Selector.Except _ ->
+          Selectors.childrenOf(written).forEach(each -> note(each, qualifiers));
       default -> qualifiersSeen.computeIfAbsent(written, _ -> new TreeSet<>()).addAll(qualifiers);
     }
   }

@@ -1,6 +1,8 @@
 package org.halvern.language;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.time.LocalDate;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +32,8 @@ public final class ParsedQuery {
   private final Map<String, Selector> writtenCodes = new LinkedHashMap<>();
   private final Set<String> tagValues = new LinkedHashSet<>();
   private final IdentityHashMap<Selector, Selector> readings = new IdentityHashMap<>();
+  private final IdentityHashMap<Selector, Selector> covered = new IdentityHashMap<>();
+  private final SetMultimap<String, Selector> rowsById = LinkedHashMultimap.create();
   private final boolean usesVocabulary;
   private final List<Selector.At> namedSites;
   private final Supplier<DataChecks> dataChecks;
@@ -54,6 +58,11 @@ public final class ParsedQuery {
     this.stages =
         analysis.stages().stream()
             .map(s -> new Stage(s.label(), Selectors.rewrite(s.cohort(), flattener::flatten)))
+            .map(
+                s ->
+                    analysis.asWritten() || !analysis.rules().findsBirthsInAnySpelling()
+                        ? s
+                        : new Stage(s.label(), analysis.asOf().withoutTheUnborn(s.cohort())))
             .toList();
     this.reports =
         analysis.reports().stream()
@@ -64,7 +73,9 @@ public final class ParsedQuery {
     this.namedSites =
         parts.stream().filter(Selector.At.class::isInstance).map(Selector.At.class::cast).toList();
     for (Selector part : parts) {
-      flattener.readingsOf(part).ifPresent(codes -> noteWritten(part, codes));
+      flattener
+          .readingsOf(part)
+          .ifPresent(codes -> noteWritten(part, codes, flattener.rowsById().of(part)));
     }
     Selectors.partsOf(setsOfTagValues(parts)).forEach(this::noteTagValue);
     this.dataChecks =
@@ -73,14 +84,17 @@ public final class ParsedQuery {
                 new DataChecks(
                     query().with(query().allThatIsRead()),
                     writtenCodes,
+                    rowsById,
                     flattener.tags().holders(),
                     flattener.askedOfTables(),
                     analysis.origins().copiesAmong(flattener.filters(), flattener::written),
                     (flat, message) -> analysis.origins().error(flattener.written(flat), message)));
   }
 
-  private void noteWritten(Selector part, Selector codes) {
+  private void noteWritten(Selector part, Selector codes, List<Selector> byId) {
     readings.put(part, codes);
+    covered.put(part, Selectors.anyOf(Stream.concat(Stream.of(codes), byId.stream()).toList()));
+    rowsById.putAll(WrittenCodes.textOf(part), byId);
     switch (part) {
       case Selector.Code code -> writtenCodes.put(code.text(), codes);
       case Selector.Prefix prefix -> writtenCodes.putIfAbsent(prefix.text() + "*", codes);
@@ -113,6 +127,11 @@ public final class ParsedQuery {
   /** Each code, prefix and UNDER as written, with the stored codes that it stands for. */
   public Map<String, Selector> writtenCodes() {
     return WrittenCodes.of(Selectors.partsOf(analysis.allThatIsRead()), readings);
+  }
+
+  /** The same, with the rows that it finds by their concepts' ids under any other code. */
+  public Map<String, Selector> coveredCodes() {
+    return WrittenCodes.of(Selectors.partsOf(analysis.allThatIsRead()), covered);
   }
 
   /** What is written like a code, but is only ever compared with a tag. */

@@ -179,6 +179,7 @@ final class SelectorWords {
           Selector.Measured _,
           Selector.EndOf _,
           Selector.Written _,
+          Selector.Hidden _,
           Selector.Today _ ->
           throw new IllegalArgumentException("no query writes this as a filter");
     };

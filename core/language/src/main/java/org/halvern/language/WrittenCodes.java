@@ -38,7 +38,7 @@ final class WrittenCodes {
     return named;
   }
 
-  private static String textOf(Selector part) {
+  static String textOf(Selector part) {
     return switch (part) {
       case Selector.Under under -> under.code();
       case Selector.Prefix prefix -> prefix.text() + "*";

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AbridgedPlansTest {
-  /** Each UNDER has 4,000 codes, and the concept OMOP:7. */
+  /** Each UNDER has 4,000 codes, one of them a concept's id. Only that of C is in no row. */
   private static final ParsedQuery QUERY =
       ParsedQuery.parse(
               """
@@ -30,7 +30,7 @@ class AbridgedPlansTest {
           .expand(
               top ->
                   IntStream.range(0, 4000)
-                      .mapToObj(n -> n == 0 ? "OMOP:7" : top.substring(0, 2) + n)
+                      .mapToObj(n -> n == 0 ? idUnder(top) : top.substring(0, 2) + n)
                       .toList());
 
   @ParameterizedTest
@@ -62,6 +62,10 @@ class AbridgedPlansTest {
         .containsExactly("C:top");
     assertThat(withWholePlan).containsExactly("largest", "old");
     assertThat(plan.abridged().size()).isLessThan(plan.bytes.size() / 20);
+  }
+
+  private static String idUnder(String top) {
+    return top.startsWith("C") ? "OMOP:8" : "OMOP:7";
   }
 
   private static SiteEvent row(String site, String patient, String code, Map<String, String> tags) {

@@ -45,7 +45,7 @@ final class Breakdowns {
                 LocalDate date = dateOf(reference.indexDate(own).orElseThrow());
                 List<Event> seen =
                     own.stream().filter(event -> event.localDate() <= query.asOf()).toList();
-                long age = age(seen, index, date, query.byDay());
+                long age = age(own, index, date, query);
                 Stream.of(
                         "SEX " + sex(seen),
                         "AGE " + (age < 0 ? -1 : Math.min(90, age - age % 10)),
@@ -65,18 +65,21 @@ final class Breakdowns {
   }
 
   /** The birth that is surely over first counts, from the first day on which it can lie. */
-  private static long age(List<Event> own, long index, LocalDate date, boolean byDay) {
+  private static long age(List<Event> own, long index, LocalDate date, Query query) {
     List<Event> births = own.stream().filter(event -> event.code().equals("PERSON:birth")).toList();
     boolean isBorn =
         births.stream()
             .anyMatch(
                 birth ->
                     firstDay(birth).equals(lastDay(birth))
-                        && (byDay ? birth.localDate() : birth.time()) <= index);
+                        && birth.localDate() <= query.asOf()
+                        && (query.byDay() ? birth.localDate() : birth.time()) <= index);
     return births.stream()
         .min(
             Comparator.comparing(Breakdowns::lastDay)
-                .thenComparing(Breakdowns::firstDay, Comparator.reverseOrder()))
+                .thenComparing(Breakdowns::firstDay, Comparator.reverseOrder())
+                .thenComparing(Event::localDate))
+        .filter(birth -> birth.localDate() <= query.asOf())
         .map(Breakdowns::firstDay)
         .filter(born -> !born.isAfter(date))
         .map(born -> ChronoUnit.YEARS.between(born, date))

@@ -17,6 +17,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Times;
 import org.halvern.model.query.Census;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.ListTimelines;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -190,5 +191,61 @@ class RewritesTest {
     for (String asOf : List.of("", "AS OF '2024-06-30'; ")) {
       assertMembers("AS WRITTEN; BY DAY; " + asOf + "'rx' LASTING UNTIL ITS END", "tidy");
     }
+  }
+
+  @Test
+  void aMistypedExclusionIsListedAsWrittenToo() {
+    givenRow("p", "2024-01-01", "a");
+    givenRow("p", "2024-01-02", "b");
+    for (String header : List.of("", "AS WRITTEN; ")) {
+      ParsedQuery query = parse(header + "('a' OR 'b') EXCEPT 'typo'");
+      Census census =
+          new MemoryNetwork(events).run(query.text()).census(query.dataChecks().probes());
+      assertThat(query.dataChecks().unmatchedCodes(census)).containsExactly("typo");
+      assertThat(query.writtenCodes()).containsOnlyKeys("a", "b", "typo");
+    }
+  }
+
+  @Test
+  void aVagueBirthYieldsToOneThatAsOfHides() {
+    Details year = DATE.withTags(ImmutableSortedMap.of("precision", "year"));
+    Details month = DATE.withTags(ImmutableSortedMap.of("precision", "month"));
+    List.of("march", "november", "december", "vague", "scanned")
+        .forEach(patient -> given(patient, "PERSON:birth", "2023-01-01", year));
+    events.replaceAll(placed -> new SiteEvent("b", placed.event()));
+    given("march", "PERSON:birth", "2023-03-05", DATE);
+    given("november", "PERSON:birth", "2023-11-20", DATE);
+    given("december", "PERSON:birth", "2023-12-01", month);
+    given("vague", "PERSON:birth", "2024-02-01", DATE);
+    given("scanned", "PERSON:birth", "2023-11-20", DATE);
+    given("scanned", "scan", "2023-06-01", DATE);
+    for (String header : List.of("AS OF '2023-06-30'; ", "BY DAY; AS OF '2023-06-30'; ")) {
+      assertMembers(header + "'PERSON:birth'", "march", "vague");
+      assertMembers(header + "TODAY AND AGE < 1", "march", "vague");
+      assertMembers(header + "'*'", "march", "vague", "scanned");
+      assertMembers(header + "TODAY", "march", "vague", "scanned");
+      assertMembers(header + "'scan' AND AGE < 1");
+      assertMembers(header + "'scan' AND NOT '*' EVER BEFORE IT", "scanned");
+      var plan = MemoryNetwork.plan(parse(header + "TODAY"), false, Planner.Output.BREAKDOWN);
+      assertThat(Breakdowns.found(new MemoryNetwork(events).run(plan, Set.of())))
+          .containsEntry("AGE 0", 2L)
+          .containsEntry("AGE -1", 1L);
+    }
+  }
+
+  @Test
+  void aConceptThatIsFoundByItsIdIsNotUnmatched() {
+    given(
+        "p",
+        "recoded",
+        "2024-01-01",
+        DATE.withTags(ImmutableSortedMap.of("standard_id", "OMOP:1", "table", "drug_exposure")));
+    ParsedQuery query =
+        parse(
+            "AS WRITTEN; DEFINE s = 'OMOP:1' OR 'OMOP:2'; ('*' WITH 'table=drug_exposure' WHERE 'standard_id' IN s) OR s");
+    Census census = new MemoryNetwork(events).run(query.text()).census(query.dataChecks().probes());
+    assertThat(query.dataChecks().unmatchedCodes(census)).containsExactly("OMOP:2");
+    assertThat(ListTimelines.accepts(query.coveredCodes().get("OMOP:1"), events.getFirst().event()))
+        .isTrue();
   }
 }

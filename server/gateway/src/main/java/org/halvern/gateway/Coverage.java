@@ -23,7 +23,7 @@ final class Coverage {
   private Coverage() {}
 
   static Map<String, Selector> codesOf(ParsedQuery query) {
-    Map<String, Selector> codes = query.writtenCodes();
+    Map<String, Selector> codes = query.coveredCodes();
     if (codes.size() > MOST_CODES) {
       throw QueryBody.bad(
           "coverage",

@@ -149,7 +149,8 @@ final class EventTests {
       case Selector.At at -> filtered(at, event -> StepMatch.siteOf(event).equals(at.site()));
       case Selector.Converted converted -> compile(converted.of());
       case Selector.Compared compared -> compile(compared.of());
-      case Selector.Paired _ -> throw new IllegalArgumentException("only a plan has this");
+      case Selector.Paired _, Selector.Hidden _ ->
+          throw new IllegalArgumentException("only a plan has this");
       case Selector.Valued valued when converts(valued) -> {
         Function<Item, Stream<Amount>> passing = amountsOf(valued);
         yield item -> passing.apply(item).findAny().isPresent();

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
+import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.TimeScale;
@@ -48,11 +49,15 @@ final class Timeline {
   }
 
   private List<Event> seen(Selector selector) {
+    return orToday(selector, seen(selector, asOf));
+  }
+
+  private List<Event> seen(Selector selector, long lastDate) {
     EventTests.Test test = tests.of(selector);
     List<Event> seen = new ArrayList<>();
     for (Event event : events) {
       for (boolean isEnd : List.of(false, true)) {
-        Event each = (isEnd ? test.end(event, asOf) : test.start(event, asOf)).orElse(null);
+        Event each = (isEnd ? test.end(event, lastDate) : test.start(event, lastDate)).orElse(null);
         if (each != null) {
           seen.add(each);
           if (tests.comparesValues) {
@@ -61,6 +66,10 @@ final class Timeline {
         }
       }
     }
+    return seen;
+  }
+
+  private static List<Event> orToday(Selector selector, List<Event> seen) {
     return selector instanceof Selector.Today today && !seen.isEmpty()
         ? List.of(today.asEvent())
         : seen;
@@ -71,7 +80,9 @@ final class Timeline {
   }
 
   Stream<StepMatch> births(Selector selector, boolean once) {
-    return rows(selector, counting(seen(selector), births(Guard.Age.BIRTH)).toList(), once);
+    List<Event> counting =
+        counting(seen(selector, asOf), seen(Guard.Age.BIRTH, Times.FOREVER)).toList();
+    return rows(selector, orToday(selector, counting), once);
   }
 
   private Stream<StepMatch> rows(Selector selector, List<Event> seen, boolean once) {
@@ -114,7 +125,7 @@ final class Timeline {
   }
 
   private Optional<Event> findBirth(Selector selector) {
-    return counting(births(selector), births(selector))
+    return counting(births(selector), seen(selector, Times.FOREVER))
         .min(Comparator.comparingLong(Event::localDate).thenComparingLong(Event::time));
   }
 

@@ -217,6 +217,7 @@ public final class ListTimelines implements Timelines {
           Selector.EndOf _,
           Selector.Written _,
           Selector.AtHome _,
+          Selector.Hidden _,
           Selector.Today _ ->
           throw new IllegalArgumentException();
     };

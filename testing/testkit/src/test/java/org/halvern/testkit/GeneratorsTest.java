@@ -84,6 +84,7 @@ class GeneratorsTest {
             Selector.Under.class,
             Selector.TagIn.class,
             Selector.Having.class,
+            Selector.Hidden.class,
             Selector.Unit.Exactly.class,
             Selector.Unit.OtherThan.class);
     assertThat(kinds.filter(type -> type.isRecord() && !unwritten.contains(type)))

@@ -38,6 +38,9 @@ public final class Births {
 
   /** Those of the births that have a full date (0), a month (1) or a year (2). */
   public static Selector among(Selector births, int precision) {
+    if (births instanceof Selector.Hidden hidden) {
+      return hidden.on(among(hidden.of(), precision));
+    }
     return precision == 0
         ? exactAmong(births)
         : new Selector.Tagged(

@@ -13,26 +13,29 @@ import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
-/** Leaves out of a pattern what cannot change who has it, so that a count does not pay for that. */
-final class Counting {
-  private Counting() {}
+/**
+ * Leaves out of a pattern what cannot change who has it, so that a count does not pay for that.
+ *
+ * @param hidesEvents whether the query has AS OF
+ */
+record Counting(boolean hidesEvents) {
 
   /** A pattern that the same patients have. */
-  static Pattern forMembers(Pattern pattern) {
+  Pattern forMembers(Pattern pattern) {
     return switch (forStarts(pattern)) {
       case Pattern.Picked(boolean _, Pattern of, Pattern kept) when of.equals(kept) ->
           forMembers(of);
       case Pattern.Completion(Pattern of) -> forMembers(of);
       // With no filter, it also takes the birth to which a vague one yields.
       case Pattern.Births(Selector all)
-          when !Selectors.has(all, Selector.Filtered.class::isInstance) ->
+          when !hidesEvents && !Selectors.has(all, Selector.Filtered.class::isInstance) ->
           new Pattern.Each(all);
       case Pattern other -> other;
     };
   }
 
   /** Whether the index takes more of some pattern than the count does. */
-  static boolean needsMoreForIndex(Cohort cohort, boolean dated) {
+  boolean needsMoreForIndex(Cohort cohort, boolean dated) {
     return switch (cohort) {
       case Cohort.Matching(Pattern pattern) -> needsMoreForIndex(pattern, dated);
       case Cohort.Union union ->
@@ -41,7 +44,7 @@ final class Counting {
     };
   }
 
-  private static boolean needsMoreForIndex(Pattern pattern, boolean dated) {
+  private boolean needsMoreForIndex(Pattern pattern, boolean dated) {
     Pattern starts = forIndex(pattern, dated);
     return starts instanceof Pattern.Alternatives any
         ? any.branches().stream().anyMatch(each -> needsMoreForIndex(each, dated))
@@ -55,12 +58,12 @@ final class Counting {
    * @param dated whether that has a local date beside its instant. A period's may be that of a
    *     later entry.
    */
-  static Pattern forIndex(Pattern pattern, boolean dated) {
+  Pattern forIndex(Pattern pattern, boolean dated) {
     return dated ? pattern : forStarts(pattern);
   }
 
   /** One that also has the same earliest start. */
-  private static Pattern forStarts(Pattern pattern) {
+  private Pattern forStarts(Pattern pattern) {
     if (!(pattern instanceof Pattern.Periods periods) || periods.isClipped()) {
       return pattern;
     }

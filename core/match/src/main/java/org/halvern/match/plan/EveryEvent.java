@@ -38,26 +38,41 @@ public final class EveryEvent implements Guard.Parts {
 
   /** The pattern as if every vague birth did. */
   static Pattern withoutVagueBirths(Pattern pattern) {
-    return new EveryEvent(selector -> new Selector.Except(selector, Births.VAGUE)).term(pattern);
+    return new EveryEvent(EveryEvent::withoutVagueBirths).term(pattern);
+  }
+
+  private static Selector withoutVagueBirths(Selector selector) {
+    return selector instanceof Selector.Today today
+        ? today.on(withoutVagueBirths(today.of()))
+        : new Selector.Except(selector, Births.VAGUE);
   }
 
   /** The pattern among those whose births may yield, so that sites pass over the others. */
-  static Pattern whereBirthsMayYield(Pattern pattern) {
+  static Pattern whereBirthsMayYield(Pattern pattern, List<Selector> finer) {
     return switch (pattern) {
       case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
           new Pattern.Sequence(
               Stream.concat(
-                      Stream.of(whereBirthsMayYield(parts.getFirst())), parts.stream().skip(1))
+                      Stream.of(whereBirthsMayYield(parts.getFirst(), finer)),
+                      parts.stream().skip(1))
                   .toList(),
               gaps);
       case Pattern.Alternatives(List<Pattern> branches) ->
-          new Pattern.Alternatives(branches.stream().map(EveryEvent::whereBirthsMayYield).toList());
+          new Pattern.Alternatives(
+              branches.stream().map(branch -> whereBirthsMayYield(branch, finer)).toList());
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
-          new Pattern.Spanned(whereBirthsMayYield(inner), maxSeconds);
+          new Pattern.Spanned(whereBirthsMayYield(inner, finer), maxSeconds);
       case Pattern.Periods periods ->
-          periods.with(whereBirthsMayYield(periods.entries()), periods.exits());
-      default -> new Pattern.Guarded(pattern, List.of(has(Births.VAGUE), has(Births.BEYOND_YEAR)));
+          periods.with(whereBirthsMayYield(periods.entries(), finer), periods.exits());
+      default -> new Pattern.Guarded(pattern, List.of(has(Births.VAGUE), hasAny(finer)));
     };
+  }
+
+  private static Guard hasAny(List<Selector> births) {
+    List<Guard> guards = births.stream().map(EveryEvent::has).toList();
+    return guards.size() == 1
+        ? guards.getFirst()
+        : new Guard.Some(new Guard.Count(true, 1), guards);
   }
 
   private static Guard has(Selector births) {

@@ -19,6 +19,8 @@ final class ProgramBuilder {
   /** No query within the language's limits comes near this, but for ORs in nested ALL WITHINs. */
   private static final int MOST_OPS = 200_000;
 
+  final long asOf;
+
   private final Table<Selector> selectors = new Table<>();
   private final Table<Leaf> leaves = new Table<>();
   private final Table<Use> uses = new Table<>();
@@ -39,6 +41,22 @@ final class ProgramBuilder {
       items.add(item);
       return items.size() - 1;
     }
+  }
+
+  /**
+   * @param asOf see {@link org.halvern.model.query.Query#asOf}
+   */
+  ProgramBuilder(long asOf) {
+    this.asOf = asOf;
+  }
+
+  boolean hidesEvents() {
+    return asOf < FOREVER;
+  }
+
+  /** Between them, these selectors have its events of all dates. */
+  List<Selector> ofAllDates(Selector selector) {
+    return hidesEvents() ? List.of(selector, new Selector.Hidden(selector)) : List.of(selector);
   }
 
   /** The program so far. It grows with this builder. */

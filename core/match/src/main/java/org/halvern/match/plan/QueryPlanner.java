@@ -43,6 +43,7 @@ public final class QueryPlanner {
             planned,
             query.reports(),
             query.scale(),
+            query.asOf(),
             output,
             probes,
             selector ->

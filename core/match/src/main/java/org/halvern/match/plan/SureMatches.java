@@ -2,6 +2,7 @@ package org.halvern.match.plan;
 
 import java.util.List;
 import java.util.Optional;
+import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
@@ -17,7 +18,7 @@ final class SureMatches {
   private static final Pattern ANY_STEP = new Pattern.Each(new Selector.Prefix(""));
 
   /** What is lowered here is only looked at, and stays out of the plan. */
-  private final ProgramBuilder ops = new ProgramBuilder();
+  private final ProgramBuilder ops = new ProgramBuilder(Times.FOREVER);
 
   private final Lowering lowering;
 

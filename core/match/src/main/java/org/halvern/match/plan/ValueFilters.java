@@ -35,7 +35,7 @@ final class ValueFilters implements Guard.Parts {
   /** The same cohort, with no {@link Guard.Changed}. */
   static Cohort in(Cohort cohort, TimeScale scale) {
     return Selectors.of(cohort).stream().anyMatch(Selector.Compared.class::isInstance)
-        ? new ValueFilters(scale == TimeScale.BY_DAY).cohort(cohort)
+        ? cohort.mapPatterns(new ValueFilters(scale == TimeScale.BY_DAY)::term)
         : cohort;
   }
 
@@ -56,18 +56,6 @@ final class ValueFilters implements Guard.Parts {
       case Selector.Paired paired -> unpaired(paired.of());
       case Selector.Filtered filter -> filter.on(unpaired(filter.of()));
       default -> events;
-    };
-  }
-
-  private Cohort cohort(Cohort cohort) {
-    return switch (cohort) {
-      case Cohort.Matching(Pattern pattern) -> new Cohort.Matching(term(pattern));
-      case Cohort.Union(List<Cohort> branches) ->
-          new Cohort.Union(branches.stream().map(this::cohort).toList());
-      case Cohort.Intersection(List<Cohort> included, List<Cohort> excluded) ->
-          new Cohort.Intersection(
-              included.stream().map(this::cohort).toList(),
-              excluded.stream().map(this::cohort).toList());
     };
   }
 

@@ -2,6 +2,7 @@ package org.halvern.match.site;
 
 import java.util.Map;
 import org.halvern.model.Timelines;
+import org.halvern.model.Times;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Threshold;
 
@@ -25,6 +26,10 @@ record DerivedTimelines(Timelines store, long asOf) implements Timelines {
   private Selection selection(Selector selector, boolean byDate) {
     if (selector instanceof Selector.Today today) {
       return new TodaySelection(select(today.of()), today);
+    }
+    if (selector instanceof Selector.Hidden(Selector of)) {
+      Selector later = new Selector.Dated(of, asOf + 1, Times.FOREVER, true);
+      return byDate ? store.selectDates(later) : store.select(later);
     }
     var cut = new DateCut(asOf);
     if (Derivation.isNeededFor(selector)) {

@@ -82,8 +82,9 @@ final class PersonAnswers implements Answers {
     }
   }
 
+  /** Each patient's least time stays. */
   private static void copy(Rows rows, long[] times, int first) {
-    for (int row = 0; row < rows.size; row++) {
+    for (int row = rows.size - 1; row >= 0; row--) {
       times[first + Keys.lane(rows.starts[row])] = Keys.time(rows.starts[row]);
     }
   }

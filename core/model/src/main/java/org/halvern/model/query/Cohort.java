@@ -30,6 +30,18 @@ public sealed interface Cohort {
     };
   }
 
+  /** The cohort with each of its patterns changed, from left to right. */
+  default Cohort mapPatterns(UnaryOperator<Pattern> change) {
+    UnaryOperator<List<Cohort>> inEach =
+        parts -> parts.stream().map(part -> part.mapPatterns(change)).toList();
+    return switch (this) {
+      case Matching(Pattern pattern) -> new Matching(change.apply(pattern));
+      case Union(List<Cohort> branches) -> new Union(inEach.apply(branches));
+      case Intersection(List<Cohort> included, List<Cohort> excluded) ->
+          new Intersection(inEach.apply(included), inEach.apply(excluded));
+    };
+  }
+
   /** Patients in whom the pattern has a match. */
   record Matching(Pattern pattern) implements Cohort {}
 

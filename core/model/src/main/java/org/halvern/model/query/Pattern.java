@@ -54,6 +54,7 @@ public sealed interface Pattern {
 
   /**
    * The selector's events, less a birth of a year or month alone with a more exact one inside it.
+   * Of TODAY, it is that date for whoever has such an event.
    */
   record Births(Selector selector) implements Pattern {}
 

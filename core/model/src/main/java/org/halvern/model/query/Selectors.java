@@ -92,15 +92,7 @@ public final class Selectors {
 
   /** The cohort with {@code change} applied to the selector of each step and guard. */
   public static Cohort rewrite(Cohort cohort, UnaryOperator<Selector> change) {
-    return switch (cohort) {
-      case Cohort.Matching(Pattern pattern) -> new Cohort.Matching(rewrite(pattern, change));
-      case Cohort.Union(List<Cohort> branches) ->
-          new Cohort.Union(map(branches, branch -> rewrite(branch, change)));
-      case Cohort.Intersection(List<Cohort> included, List<Cohort> excluded) ->
-          new Cohort.Intersection(
-              map(included, part -> rewrite(part, change)),
-              map(excluded, part -> rewrite(part, change)));
-    };
+    return cohort.mapPatterns(pattern -> rewrite(pattern, change));
   }
 
   public static CohortReport rewrite(CohortReport report, UnaryOperator<Selector> change) {
@@ -128,9 +120,5 @@ public final class Selectors {
         return Patterns.map(term, this);
       }
     };
-  }
-
-  private static <T> List<T> map(List<T> items, UnaryOperator<T> change) {
-    return items.stream().map(change).toList();
   }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +105,22 @@ class VisitsOfEarlierReleasesTest {
     }
     assertThat(inTheVisitOfA("B")).contains("p1", "p2", "q1", "r1");
     assertThat(inTheVisitOfA("D")).containsExactly("p3");
+  }
+
+  @Test
+  @KnownBug("the notes before the deltas are back")
+  void answersStillSaySoWhileTheReloadLacksTheRowsOfDeltas() throws IOException {
+    KeptFolder.start(cluster, VisitsOfEarlierReleasesTest.class, "0.3.0-visits.zip");
+    Path results = cluster.directory().root().resolve("inputs/clinic/measurement.csv");
+    List<String> rows = Files.readAllLines(results);
+    Files.write(results, rows.subList(0, rows.size() - 1));
+    for (String source : List.of("moved", "wards", "split", "clinic")) {
+      KeptFolder.reload(cluster, source, "--yes").succeeded();
+    }
+
+    assertThat(ask("B").path("notes").toString())
+        .as("the notes before the deltas are back")
+        .contains("earlier release");
   }
 
   private List<String> inTheVisitOfA(String code, Object... options) {

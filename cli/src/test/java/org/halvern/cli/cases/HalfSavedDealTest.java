@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
+import org.halvern.cli.common.ExitCode;
 import org.halvern.client.SiteSource;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,21 @@ final class HalfSavedDealTest {
 
     sites.run("load", "--deal", "--add", sites.omop("500,other,1")).succeeded();
     assertThat(sites.with(POTASSIUM)).hasSize(2 * PATIENTS + 1 - saved.size());
+  }
+
+  @Test
+  @KnownBug("a complete answer on half of a deal")
+  void noCompleteAnswerSeesOneShareWithoutTheOther() throws IOException {
+    replace(rows(0)).succeeded();
+    saveHalf("--replace", rows(100));
+
+    Run answer = sites.run("query", "--json", '"' + POTASSIUM + '"');
+
+    if (answer.exitCode() != ExitCode.INCOMPLETE) {
+      assertThat(answer.succeeded().json().path("count").asInt())
+          .as("a complete answer on half of a deal")
+          .isEqualTo(PATIENTS);
+    }
   }
 
   private void saveHalf(String mode, List<String> rows) throws IOException {

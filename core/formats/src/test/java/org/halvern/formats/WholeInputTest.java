@@ -235,6 +235,8 @@ class WholeInputTest {
                 Shards.requireAll(
                     List.of(Path.of("labs1of3final.csv"), Path.of("labs3of3final.csv"))))
         .hasMessageContaining("only 2 of the files");
+    assertThatThrownBy(() -> Shards.requireAll(List.of(Path.of("labs1of3final.csv"))))
+        .hasMessageContaining("only 1 of the files");
     assertThatThrownBy(() -> Shards.requireAll(List.of(Path.of("Part1Of3Labs.csv"))))
         .hasMessageContaining("only 1 of the files");
     assertThatCode(

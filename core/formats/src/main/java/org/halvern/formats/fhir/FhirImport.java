@@ -352,6 +352,9 @@ public final class FhirImport {
     if (manifests.listErrors() || survey.counts().containsKey("OperationOutcome")) {
       declared.error("The server reported errors with this export, so it may lack resources.");
     }
+    if (manifests.seemToLackPage()) {
+      declared.error("The numbers of the manifest's pages have a gap, so a page may be missing.");
+    }
     if (survey.lacksLastPage()) {
       declared.error("A Bundle of the export goes on in another page, which is not here.");
     }
@@ -359,6 +362,7 @@ public final class FhirImport {
       declared.stop(
           "This export has copies that are marked SUBSETTED, and the site's may be whole. Export it without _elements, or give --yes to take these in their place");
     }
+    kept.declareOtherFilters();
     lacks.declareTo(declared);
   }
 }

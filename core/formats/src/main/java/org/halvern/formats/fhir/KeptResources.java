@@ -206,6 +206,32 @@ final class KeptResources implements AutoCloseable {
     return history > 0;
   }
 
+  /**
+   * Tells of the types for which the export may be a smaller part than what it takes the place of.
+   */
+  void declareOtherFilters() {
+    Map<String, String> replaced = store.replacedNotes();
+    var filters = new ExportFilters(replaced == null ? notes : replaced);
+    Predicate<String> mayLose =
+        type ->
+            replaced == null
+                ? replacesUnkept() || (replaces && (filters.knows(type) || signs.hasLost(type)))
+                : !replaced.isEmpty();
+    List<String> narrowed =
+        types.stream()
+            .filter(mayLose)
+            .filter(type -> filters.mayNarrow(type, manifests))
+            .sorted()
+            .toList();
+    if (!narrowed.isEmpty()) {
+      intake
+          .declared()
+          .error(
+              "The export's request has a group or filter for %s that the earlier ones are not known to have had."
+                  .formatted(String.join(", ", narrowed)));
+    }
+  }
+
   /** Whether the load may read any kept resource. */
   boolean hasAny() {
     return owners == null || !owners.isEmpty();
@@ -289,6 +315,7 @@ final class KeptResources implements AutoCloseable {
     next.put(SERVER, server);
     next.put(HISTORY, Long.toString(history));
     next.compute(HAD_HISTORY, (_, _) -> hadHistory ? "yes" : null);
+    new ExportFilters(notes).noteIn(next, types, replaces ? Set.of() : store.tables(), manifests);
     ExportTimes times = new ExportTimes(notes).copiedTo(next);
     Map<String, String> replaced = store.replacedNotes();
     if (replaced != null) {

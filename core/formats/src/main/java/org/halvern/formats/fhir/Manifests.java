@@ -14,12 +14,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.formats.TextInput;
 import org.halvern.formats.source.ResourceVersion;
@@ -30,6 +33,10 @@ final class Manifests {
   /** A request for some patients, or with any parameter but the types and the format. */
   private static final Pattern OF_A_PART =
       Pattern.compile("/(Group|Patient)/[^/]+/|[?&](?!_type=|_outputFormat=).");
+
+  /** As in manifest-2.json or ?page=2. A longer number may be a year. */
+  private static final Pattern PAGE_NUMBER =
+      Pattern.compile("(?i)(?:manifest[-_. (]*|page[-_.=/]?)(\\d{1,3})\\)?(?:\\.json)?(?:$|&)");
 
   private final List<Path> paths;
   private final List<JsonNode> pages = new ArrayList<>();
@@ -66,6 +73,53 @@ final class Manifests {
   /** Whether the export has only what changed since some time. */
   boolean isDelta() {
     return pages.stream().anyMatch(page -> text(page.path("request")).contains("_since="));
+  }
+
+  /** Those of the manifests that list files of this type, or else of all. */
+  List<String> requestsFor(String type) {
+    return pages.stream()
+        .filter(
+            page ->
+                !listed.containsKey(type)
+                    || page.path("output").findValuesAsText("type").contains(type))
+        .map(page -> text(page.path("request")))
+        .filter(request -> !request.isEmpty())
+        .toList();
+  }
+
+  /**
+   * A page does not say its own address, so only numbers in the files' names or links show a gap.
+   */
+  boolean seemToLackPage() {
+    Map<JsonNode, List<Integer>> exports =
+        IntStream.range(0, pages.size())
+            .boxed()
+            .collect(Collectors.groupingBy(page -> pages.get(page).path("transactionTime")));
+    for (List<Integer> export : exports.values()) {
+      List<String> links =
+          export.stream()
+              .flatMap(page -> pages.get(page).path("link").valueStream())
+              .filter(link -> text(link.path("relation")).equals("next"))
+              .map(link -> text(link.path("url")))
+              .toList();
+      List<String> names =
+          export.stream().map(page -> String.valueOf(paths.get(page).getFileName())).toList();
+      if (!links.isEmpty()
+          && (countsPast(export.size(), names) || countsPast(export.size(), links))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean countsPast(int pages, List<String> names) {
+    IntSummaryStatistics numbers =
+        names.stream()
+            .map(PAGE_NUMBER::matcher)
+            .filter(Matcher::find)
+            .mapToInt(number -> Integer.parseInt(number.group(1)))
+            .summaryStatistics();
+    return numbers.getMax() > (numbers.getMin() == 0 ? pages - 1 : pages);
   }
 
   boolean listErrors() {

@@ -48,6 +48,10 @@ final class SignsOfDelta {
     lost.remove(kept.type(), counts(kept) ? 1 : 0);
   }
 
+  boolean hasLost(String type) {
+    return lost.contains(type);
+  }
+
   void noteUnchanged(KeptCopy sent) {
     unchanged.add(sent.type());
   }

@@ -16,9 +16,12 @@ import org.halvern.model.Refusal;
 /** Files that say how many of them there are, as in {@code 00001-of-00003}. */
 public final class Shards {
   private static final Pattern NUMBERED =
-      Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?(?i:of)[-_ ]?(\\d{1,9})(?!\\d)(?<runOn>[a-z])?");
+      Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?(?i:of)[-_ ]?(\\d{1,9})(?!\\d)(?<runOn>[a-z]*)");
 
   private static final String TIMESTAMP = "\\d([-_t:. ]?\\d){3,}";
+
+  /** Random names seldom have so many letters right after what looks like a total. */
+  private static final int SHORTEST_WORD = 3;
 
   /** The start of a name is without its timestamp here, since each shard may have its own. */
   private record Series(Path start, int total) {}
@@ -39,7 +42,10 @@ public final class Shards {
         present
             .computeIfAbsent(series, _ -> HashMultiset.create())
             .add(Integer.parseInt(name.group(1)));
-        if (name.group("runOn") == null) {
+        String runOn = name.group("runOn");
+        if (runOn.isEmpty()
+            || (runOn.length() >= SHORTEST_WORD
+                && Integer.parseInt(name.group(1)) <= series.total)) {
           plain.add(series);
         }
       }

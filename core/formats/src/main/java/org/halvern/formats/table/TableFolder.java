@@ -127,7 +127,7 @@ public final class TableFolder {
   }
 
   /** Unlike in a web form, a plus is itself, and so is a percent sign that starts no escape. */
-  static String unescape(String text) {
+  public static String unescape(String text) {
     return URLDecoder.decode(
         text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
   }

@@ -24,6 +24,7 @@ import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
+import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -92,9 +93,12 @@ record DataSetLoad(
             SourceOptions.kindOf(data) == LoadOrder.Kind.RESOURCES
                 ? kept.purge(new WithdrawalsClient(client).erasedAt(sites.getFirst()))
                 : Terms.NOBODY;
-        RowStore rows = kept.begin(shares, options.mode(), data.format(), seed);
+        RowStore rows = kept.begin(shares, options.mode(), data.format(), seed, visitFile != null);
         if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
           rows.takePlaceOf(replacedNotes);
+        }
+        if (replaced != null && (replacedNotes.isEmpty() || VisitMap.isIn(replacedNotes))) {
+          kept.noteReplaced(shares.getFirst().source().sibling(replaced).state());
         }
         intake = read(data, notation, visitFile, shares, ids, rows, isErased, order);
         kept.propose(intake.declared().tables());

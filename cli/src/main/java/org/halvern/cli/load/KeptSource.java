@@ -23,6 +23,8 @@ import java.util.function.Predicate;
 import org.halvern.client.SiteSource;
 import org.halvern.client.SiteSource.State;
 import org.halvern.formats.dataset.Terms;
+import org.halvern.formats.dataset.VisitMap;
+import org.halvern.formats.kept.ChangeIds;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
 import org.halvern.formats.source.KeptRows;
@@ -59,6 +61,7 @@ final class KeptSource implements Closeable {
   private Map<String, String> lastNotes = Map.of();
   private @Nullable RowStore store;
   private boolean mayCount;
+  private boolean forgetsVisits;
   private List<String> restored = List.of();
 
   /** Waits for any other command that has it. */
@@ -125,13 +128,15 @@ final class KeptSource implements Closeable {
    *
    * @param shares with the state that each site gave while this had the folder
    */
-  RowStore begin(List<SiteShare> shares, Mode mode, String format, int seed) throws IOException {
+  RowStore begin(List<SiteShare> shares, Mode mode, String format, int seed, boolean givesVisits)
+      throws IOException {
     // It changes whenever rows would go to other sites.
     String deal =
         shares.size() == 1 ? "" : seed + " " + shares.stream().map(SiteShare::site).toList();
     shares.forEach(share -> sites.put(share.source(), share.before()));
     long newest = folder.newest(sites.values().stream().map(State::change).toList());
-    RowStore kept = folder.open(newest);
+    RowStore kept =
+        folder.open(newest, ChangeIds.next(givesVisits || VisitMap.isIn(folder.notesOf(newest))));
     store = kept;
     lastNotes = Map.copyOf(kept.notes());
     List<SiteSource> strangers = new ArrayList<>(sites.keySet());
@@ -166,7 +171,8 @@ final class KeptSource implements Closeable {
     if (!strangers.isEmpty() || !keptFormat.equals(format)) {
       kept.close();
       store = null;
-      store = folder.open(0);
+      store = folder.open(0, ChangeIds.next(givesVisits));
+      sites.values().forEach(this::noteReplaced);
       return store;
     }
     if (!deal.equals(kept.notes().get(DEAL))) {
@@ -197,6 +203,13 @@ final class KeptSource implements Closeable {
         || Long.toString(state.generation()).equals(kept.notes().get(EMPTY_AT + site.site()));
   }
 
+  /** The load takes the place of that source, without its kept rows. After {@link #begin}. */
+  void noteReplaced(State source) {
+    forgetsVisits |=
+        ChangeIds.mayHaveVisitKinds(source.change())
+            && !ChangeIds.mayHaveVisitKinds(store().change());
+  }
+
   /** A site that was added, or that failed to save its share, has lost nothing. */
   private boolean hasLost(SiteSource site, long newest, boolean isConfirmed) {
     State state = requireNonNull(sites.get(site));
@@ -206,9 +219,7 @@ final class KeptSource implements Closeable {
         && (isConfirmed || state.generation() < Long.parseLong(followed));
   }
 
-  /**
-   * Where the kept rows have outlived corrections. To be asked once the load's tables are known.
-   */
+  /** Where the folder and the sites have parted. To be asked once the load's tables are known. */
   List<String> stops() {
     List<String> stops = new ArrayList<>();
     // A whole extract owes nothing to the kept rows, but may now be dealt otherwise.
@@ -224,6 +235,12 @@ final class KeptSource implements Closeable {
                       ? "Load a whole extract from before those corrections with --replace, and then all that followed it, in order. "
                       : "",
                   path));
+    }
+    if (forgetsVisits) {
+      stops.add(
+          ("this load takes the place of a source that may have been loaded with --visits, and %s does not"
+                  + " have those kinds. Give that file again; or give --yes if none is needed")
+              .formatted(path));
     }
     Set<String> gone = sitesIn(lastNotes);
     gone.addAll(sitesIn(requireNonNullElse(store().replacedNotes(), Map.of())));

@@ -260,7 +260,7 @@ final class KeptRowsTest {
     assertThat(load(seenBy(8, "1,p2")).expect(2).err()).contains("another specialty", "--source");
     assertThat(load(conditions("1,LOCAL,x\n", "1,p2,1")).expect(2).err())
         .contains("concept 1 another code", "--source");
-    load(seenBy(7, "1,p2")).succeeded();
+    load(seenBy(7, "2,p2")).succeeded();
     assertThat(sites.with("SNOMED:1")).containsExactly("p1 2024-01-01", "p2 2024-01-01");
   }
 
@@ -300,6 +300,41 @@ final class KeptRowsTest {
     }
     assertThat(sites.with("ADT:admission")).containsExactly("joined 2024-01-01");
     assertThat(sites.with("ADT:discharge")).isEmpty();
+  }
+
+  @Test
+  void withoutTheFolderTheKindsOfVisitsMustBeGivenAgain() throws IOException {
+    Path whole = visits("1,p1,9202,2024-01-01,2024-01-01,ER");
+    Path kinds = sites.file("code,kind", "ER,emergency");
+    load(whole, "--visits", kinds).succeeded();
+    load(whole, "--replace").succeeded();
+    MoreFiles.deleteRecursively(folder(), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    assertThat(load(whole, "--replace").expect(2).err()).contains("--visits");
+    assertThat(sites.load(whole, "--source", "next", "--instead-of", source).expect(2).err())
+        .contains("--visits");
+    load(whole, "--replace", "--visits", kinds).succeeded();
+    assertThat(sites.with("ADT:emergency")).containsExactly("p1 2024-01-01");
+  }
+
+  @Test
+  void aRowThatHasMovedToAnotherPersonStopsALoadWithNoOption() throws IOException {
+    load(sites.omop("1,p1,7", "2,p3,4")).succeeded();
+    assertThat(load(sites.omop("1,p2,7", "2,p3,4")).expect(2).err()).contains("another patient");
+  }
+
+  @Test
+  void aLatePersonTableTakesThePeriodsOfThoseWhomItLacks() throws IOException {
+    String periods =
+        """
+        observation_period_id,person_id,observation_period_start_date,observation_period_end_date
+        1,p1,2020-01-01,2024-01-01
+        2,p2,2020-01-01,2024-01-01
+        """;
+    String person = "person_id,gender_concept_id,year_of_birth\np1,8532,1950\n";
+    load(sites.folder("concept.csv", CONCEPTS, "observation_period.csv", periods)).succeeded();
+    load(sites.folder("concept.csv", CONCEPTS, "person.csv", person), "--add").succeeded();
+    assertThat(sites.with("OBSERVATION:period")).containsExactly("p1 2020-01-01");
   }
 
   @Test

@@ -113,6 +113,16 @@ final class RowsInTwoLoadsTest {
   }
 
   @Test
+  void anotherBirthSexOrDeathStopsAMedsDelta() throws IOException, SQLException {
+    patient++;
+    load("--site=a", meds(",GENDER//F,", "1941-04-09,MEDS_BIRTH,")).succeeded();
+    load("--site=a", meds(",GENDER//F,", "2024-01-20,MEDS_DEATH,"), "--add").succeeded();
+    for (String row : List.of(",GENDER//M,", "1991-04-09,MEDS_BIRTH,", "2024-11-20,MEDS_DEATH,")) {
+      assertThat(load("--site=a", meds(row), "--add").expect(2).err()).contains("another birth");
+    }
+  }
+
+  @Test
   void aDeltaWithBothRowsNeedsNoReplace() throws IOException {
     patient++;
     String undated = "condition_occurrence,1,7,,";

@@ -39,6 +39,10 @@ final class DeltaStops {
     note(row, "a row with the key and patient of an earlier load's, and other content");
   }
 
+  void changedTrait(StagedRow row) {
+    note(row, "another birth, sex or death than an earlier load gave that patient");
+  }
+
   void furtherCause(StagedRow row) {
     note(row, "a death on the date of an earlier load's, which may be a further cause");
   }

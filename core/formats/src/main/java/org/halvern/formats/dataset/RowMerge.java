@@ -2,6 +2,8 @@ package org.halvern.formats.dataset;
 
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -43,6 +45,9 @@ final class RowMerge {
   private interface Content {
     Object of(KeptRow row) throws IOException;
   }
+
+  private static final Set<String> SEXES =
+      Set.of(Codes.MALE, Codes.FEMALE, Codes.OTHER_SEX, Codes.UNKNOWN_SEX);
 
   private final TableReader reader;
   private final List<KeptRow> kept;
@@ -116,6 +121,44 @@ final class RowMerge {
         stops.changedRow(rival);
       }
     }
+    findChangedTraits(stops);
+  }
+
+  /** Rows with no key, as in MEDS, are rivals if they differ on what a person has only once. */
+  private void findChangedTraits(DeltaStops stops) throws IOException {
+    SetMultimap<Fact.Role, Object> earlier = null;
+    for (StagedRow row : added) {
+      for (var trait : traitsIn(row.row()).entries()) {
+        earlier = earlier == null ? unrepeatedTraits() : earlier;
+        if (earlier.containsKey(trait.getKey()) && !earlier.entries().contains(trait)) {
+          stops.changedTrait(row);
+        }
+      }
+    }
+  }
+
+  private SetMultimap<Fact.Role, Object> unrepeatedTraits() throws IOException {
+    SetMultimap<Fact.Role, Object> traits = HashMultimap.create();
+    for (int place = 0; place < kept.size(); place++) {
+      if (!isRepeated[place]) {
+        traits.putAll(traitsIn(kept.get(place)));
+      }
+    }
+    return traits;
+  }
+
+  private SetMultimap<Fact.Role, Object> traitsIn(KeptRow row) throws IOException {
+    SetMultimap<Fact.Role, Object> traits = HashMultimap.create();
+    if (row.key().isEmpty() && !reader.format().rulesOf(row.table()).isOnePerPatient()) {
+      for (Fact fact : reader.plainEntryOf(row).facts) {
+        if ((fact.role == Fact.Role.BIRTH || fact.role == Fact.Role.DEATH) && fact.start != null) {
+          traits.put(fact.role, dateOf(fact));
+        }
+        traits.putAll(
+            fact.role, fact.codes.stream().map(Fact.Code::text).filter(SEXES::contains).toList());
+      }
+    }
+    return traits;
   }
 
   /** A repeat keeps the place of its first copy, and the tables lie in the format's order. */

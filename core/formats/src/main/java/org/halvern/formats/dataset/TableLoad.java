@@ -1,11 +1,15 @@
 package org.halvern.formats.dataset;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
@@ -17,6 +21,7 @@ import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.StagedRow;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.table.DeltaVersion;
 import org.halvern.formats.table.KeptCells;
 import org.halvern.formats.table.Table;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,7 @@ public final class TableLoad {
   }
 
   private static final String LAYOUTS = "layouts";
+  private static final String LAST_COMMIT = "last commit of ";
 
   private final Intake intake;
   private final RowStore store;
@@ -61,11 +67,32 @@ public final class TableLoad {
     mode = intake.terms().mode();
     cells = new KeptCells(store.notes().getOrDefault(LAYOUTS, ""));
     tables.forEach(table -> names.add(table.name()));
+    Map<String, String> earlierNotes =
+        new HashMap<>(requireNonNullElse(store.replacedNotes(), Map.of()));
+    earlierNotes.putAll(store.notes());
     if (mode == Mode.REPLACE
         && store.tables().stream().filter(ofEvents::contains).allMatch(names::contains)) {
       store.startAfresh();
     }
     standsAlone = store.isFirst() || (store.isAfresh() && intake.terms().corrections().isEmpty());
+    noteDeltaVersions(earlierNotes);
+  }
+
+  /** A copy of a Delta table that lacks its last commits reads as an older table. */
+  private void noteDeltaVersions(Map<String, String> earlierNotes) throws IOException {
+    for (DeltaVersion version : DeltaVersion.allOf(tables)) {
+      String note = LAST_COMMIT + version.tableId();
+      int loaded = Integer.parseInt(earlierNotes.getOrDefault(note, "0"));
+      if (version.lastCommit() < loaded) {
+        intake
+            .declared()
+            .stop(
+                ("the Delta table %s ends with commit %d, and an earlier load had commit %d. Copy it"
+                        + " again, with all of its log; or give --yes to load the older rows")
+                    .formatted(version.folder(), version.lastCommit(), loaded));
+      }
+      store.notes().put(note, Integer.toString(version.lastCommit()));
+    }
   }
 
   /** Whether the source has that table once the load counts. */
@@ -102,7 +129,7 @@ public final class TableLoad {
       intake.warn(
           String.format(
               Locale.ROOT,
-              "This load's concepts, providers or kinds of visits also change the codes or tags of earlier rows, for %,d of the source's patients whom it does not have."
+              "This load's persons, concepts, providers or kinds of visits also change the codes or tags of earlier rows, for %,d of the source's patients whom it does not have."
                   + " A code such as OMOP:<concept_id> may now be spelled by its vocabulary.",
               recodedPatients.sum()));
     }
@@ -132,7 +159,7 @@ public final class TableLoad {
 
   private void refreshAll(TableReader reader, TableReader asBefore) throws IOException {
     try (var staged = new ScratchIndex();
-        var moved = mode == Mode.ADD ? new MovedRows(reader) : null) {
+        var moved = mode != Mode.REPLACE ? new MovedRows(reader) : null) {
       store.forEachStaged(
           (patient, rows) -> {
             staged.put(patient, 0);

@@ -62,6 +62,11 @@ public final class VisitMap {
     earlierNotes = Map.copyOf(notes);
   }
 
+  /** Whether a source's notes have any kinds. */
+  public static boolean isIn(Map<String, String> notes) {
+    return notes.keySet().stream().anyMatch(name -> name.startsWith(NOTE));
+  }
+
   /** As the last load had it. */
   VisitMap asBefore() {
     return new VisitMap(earlierNotes);

@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -137,6 +136,11 @@ public final class SourceFolder implements Closeable {
    * @param change the one that it follows, or 0 to begin with no rows
    */
   public RowStore open(long change) throws IOException {
+    return open(change, ChangeIds.next(/* mayHaveVisitKinds= */ true));
+  }
+
+  /** Likewise, with the id that the load is to have. */
+  public RowStore open(long change, long id) throws IOException {
     readStates();
     FolderState start =
         change == 0
@@ -150,7 +154,7 @@ public final class SourceFolder implements Closeable {
       for (FolderState.Run run : start.runs()) {
         runs.add(open(run, READ));
       }
-      var own = new FolderState.Run(new SecureRandom().nextLong(1, Long.MAX_VALUE), 0, 0, 0);
+      var own = new FolderState.Run(id, 0, 0, 0);
       return new RowStore(this, start, runs, open(own, CREATE_NEW, READ, WRITE));
     } catch (IOException | RuntimeException e) {
       for (RowRun run : runs) {

@@ -88,6 +88,7 @@ public final class OmopImport {
 
   private void readTables() throws IOException {
     boolean hadProviders = store.tables().contains(Providers.TABLE);
+    boolean hadPersons = store.tables().contains(OmopRules.PERSON);
     var tables = new TableLoad(intake, Table.findAll(folder, TABLES, notation), TABLES);
     Map<String, String> keptConcepts = SharedRows.now(store, CONCEPTS);
     var concepts = new Concepts(keptConcepts, conceptTables, intake.progress()::rowRead);
@@ -100,6 +101,10 @@ public final class OmopImport {
     keepProviders(tables, hadProviders);
 
     boolean hasPersons = tables.has(OmopRules.PERSON);
+    if (hasPersons != hadPersons) {
+      // It bears on everyone whom the table lacks.
+      store.sendAll();
+    }
     try (var providers = new Providers();
         var earlierProviders = new Providers()) {
       providers.read(store, /* isBefore= */ false);
@@ -114,7 +119,7 @@ public final class OmopImport {
       var visits = new Visits(concepts, kinds, intake.visitMap());
       tables.read(
           new OmopRules(concepts, providers, visits, intake.siteChooser(), hasPersons).format(),
-          visitMap -> earlierFormat(earlierProviders, visitMap, hasPersons));
+          visitMap -> earlierFormat(earlierProviders, visitMap, hadPersons));
     }
     var earlier = new EarlierVocabulary(store, intake.declared());
     earlier.requireListed(concepts, keptConcepts.keySet());

@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -76,6 +79,12 @@ final class DeltaLog {
       }
     }
     return log.parts;
+  }
+
+  static DeltaVersion versionOf(Path table) throws IOException {
+    List<Path> commits = new DeltaLog(table).commits();
+    HashCode first = MoreFiles.asByteSource(commits.getFirst()).hash(Hashing.murmur3_128());
+    return new DeltaVersion(table, first.toString(), commits.size() - 1);
   }
 
   private List<Path> commits() throws IOException {

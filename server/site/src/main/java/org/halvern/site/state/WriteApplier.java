@@ -155,7 +155,7 @@ final class WriteApplier {
           .transferTo(event -> facts.withdrawals.admit(stamp, event, events));
     } catch (Refusal unreadable) {
       // Releases 0.3 and 0.4 could log such a write. No replica applied it, so nobody was told so.
-      return Verdict.newBuilder().setConflict(unreadable.getMessage()).build();
+      return Verdict.newBuilder().setConflict(String.valueOf(unreadable.getMessage())).build();
     }
     List<String> newNames =
         events.stream()

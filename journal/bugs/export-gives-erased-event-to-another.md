@@ -1,6 +1,6 @@
 # An export gave an erased patient's event to another patient
 
-**Found by** a model testing storage.
+**Found by** a model testing storage. One testing slow readers met it too, beside an unload and an expiry.
 
 **How it showed.** An export that ran beside an erasure wrote the row under the pseudonym ` 38`. Once it was loaded, patient `38` had the event. The erasure had exited 0 while the export kept the old segment on disk.
 

@@ -78,7 +78,7 @@ final class Breakdowns {
         .min(
             Comparator.comparing(Breakdowns::lastDay)
                 .thenComparing(Breakdowns::firstDay, Comparator.reverseOrder())
-                .thenComparing(Event::localDate))
+                .thenComparingLong(Event::localDate))
         .filter(birth -> birth.localDate() <= query.asOf())
         .map(Breakdowns::firstDay)
         .filter(born -> !born.isAfter(date))

@@ -1,6 +1,7 @@
 package org.halvern.reference;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ final class Spans {
   /** The first instant of the parts, on the first local date that any of them holds. */
   private static Moment startOf(List<StepMatch> run) {
     Moment first = run.getFirst().from();
-    Moment local = run.stream().map(StepMatch::from).min(comparing(Moment::local)).orElseThrow();
+    Moment local =
+        run.stream().map(StepMatch::from).min(comparingLong(Moment::local)).orElseThrow();
     return local.date() < first.date()
         ? new Moment(first.time(), local.local(), local.kind())
         : first;
@@ -39,7 +41,7 @@ final class Spans {
       return latest(ends);
     }
     Moment instant = latest(timed);
-    Moment local = Collections.max(timed, comparing(Moment::local));
+    Moment local = Collections.max(timed, comparingLong(Moment::local));
     Moment time =
         local.date() > instant.date()
             ? new Moment(instant.time(), local.local(), local.kind())

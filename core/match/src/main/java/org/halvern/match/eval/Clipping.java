@@ -51,7 +51,13 @@ final class Clipping {
       }
       if (localStart < dates.min()
           || (localStart == dates.min() && start <= localStart && Datings.isDate(ofStart))) {
-        start = localStart == dates.min() ? start : dates.min();
+        if (localStart < dates.min()) {
+          start =
+              clip.startsOnTheDate()
+                  ? dates.min()
+                  : Math.min(
+                      Math.max(start, dates.min()), Datings.isDateEnd(ofEnd) ? FOREVER : end);
+        }
         ofStart = Datings.of(Datings.FIRST_DATE, start, dates.min());
       }
       clipped.add(origin + start, origin + end, 0, 0, Datings.ofRow(ofStart, ofEnd));

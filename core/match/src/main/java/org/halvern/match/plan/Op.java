@@ -55,9 +55,18 @@ public sealed interface Op {
   /**
    * Periods cut to some times, whose clocks are so many seconds ahead of UTC, and then to some
    * local dates.
+   *
+   * @param startsOnTheDate whether a start that is cut to a date becomes its 00:00 UTC. Otherwise
+   *     it stays within the period's instants, as a plan of version 7 needs: it has no {@link
+   *     EndForLength}.
    */
   record Clip(
-      int of, Range times, Range dates, @AddedIn(8) int firstAhead, @AddedIn(8) int lastAhead)
+      int of,
+      Range times,
+      Range dates,
+      @AddedIn(8) int firstAhead,
+      @AddedIn(8) int lastAhead,
+      @AddedIn(8) boolean startsOnTheDate)
       implements Rows {}
 
   /** The distinct starts, and nothing else of the rows. */

@@ -36,7 +36,8 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
                 periods.clip(),
                 periods.clipDates(),
                 periods.firstAhead(),
-                periods.lastAhead()))
+                periods.lastAhead(),
+                /* startsOnTheDate= */ true))
         : rows;
   }
 

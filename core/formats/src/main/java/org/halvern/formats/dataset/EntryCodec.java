@@ -39,6 +39,7 @@ final class EntryCodec {
   private static final int HOLDS_EVERY_LATER_WARD = 64;
   private static final int NEWLY_A_STAY = 128;
 
+  private static final int MAY_BE_PLACEHOLDER = 256;
   private static final int STILL_THERE = 512;
 
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
@@ -183,6 +184,7 @@ final class EntryCodec {
             | (Double.isNaN(fact.endAge) ? 0 : HAS_END_AGE)
             | (fact.holdsEveryLaterWard ? HOLDS_EVERY_LATER_WARD : 0)
             | (fact.isNewlyAStay ? NEWLY_A_STAY : 0)
+            | (fact.mayBePlaceholder ? MAY_BE_PLACEHOLDER : 0)
             | (fact.isStillThere ? STILL_THERE : 0)
             | (fact.former == null ? 0 : HAS_FORMER));
     if (!Double.isNaN(fact.endAge)) {
@@ -226,6 +228,7 @@ final class EntryCodec {
     fact.holdsEveryLaterWard = (flags & HOLDS_EVERY_LATER_WARD) != 0;
 
     fact.isNewlyAStay = (flags & NEWLY_A_STAY) != 0;
+    fact.mayBePlaceholder = (flags & MAY_BE_PLACEHOLDER) != 0;
     fact.isStillThere = (flags & STILL_THERE) != 0;
     fact.open = (flags & OPEN) != 0;
     fact.intensiveCare = (flags & INTENSIVE_CARE) != 0;

@@ -11,7 +11,6 @@ import org.halvern.formats.DerivedTags;
 import org.halvern.formats.earlier.FormerIds;
 import org.halvern.formats.earlier.RowCodesOf03;
 import org.halvern.formats.source.RowIds;
-import org.halvern.formats.table.Release;
 import org.halvern.formats.table.When;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Details;
@@ -55,7 +54,7 @@ final class EventMaker {
               fact.bound,
               tags,
               entry.visit,
-              entry.rules == Release.CURRENT ? rowCodes : RowCodesOf03.of(rowCodes, code.text()),
+              entry.rules.isBefore04() ? RowCodesOf03.of(rowCodes, code.text()) : rowCodes,
               "");
       String id =
           entry.version == null
@@ -119,7 +118,7 @@ final class EventMaker {
     if (stay != null && code.equals(Codes.STAY)) {
       return stay.open
           ? End.OPEN
-          : end(stay.discharge == null ? null : stay.discharge.start, happening);
+          : end(stay.discharge == null ? stay.lastKnown : stay.discharge.start, happening);
     } else if (code.equals(Codes.ADMISSION) || code.equals(Codes.OBSERVATION_START)) {
       return null;
     }

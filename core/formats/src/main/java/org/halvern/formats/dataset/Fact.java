@@ -52,6 +52,7 @@ public final class Fact {
   boolean open;
   boolean intensiveCare;
   boolean isStillThere;
+  boolean mayBePlaceholder;
 
   /** Of an unfinished stay as release 0.2 read it. */
   boolean holdsEveryLaterWard;
@@ -171,6 +172,12 @@ public final class Fact {
   /** The patient's age in years, which ends the fact if it has no end. */
   public Fact untilAge(double years) {
     endAge = years;
+    return this;
+  }
+
+  /** Says that this death stands in a field that the living have too. */
+  public Fact unlessPlaceholder() {
+    mayBePlaceholder = true;
     return this;
   }
 

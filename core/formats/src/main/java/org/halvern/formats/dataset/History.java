@@ -62,6 +62,14 @@ public record History(
                 && hasSeveral(entries, fact -> fact.role == Role.INPATIENT_VISIT)));
   }
 
+  /** Likewise for release 0.4. */
+  public static boolean mayHaveSettledOtherwiseIn04(List<Entry> entries) {
+    return entries.stream().anyMatch(entry -> entry.version == null)
+        && (SoundDates.mayDifferIn04(entries)
+            || StayPieces.mayBeUnfinished(entries)
+            || WholeVisits.hasParts(entries));
+  }
+
   private static boolean hasSeveral(List<Entry> entries, Predicate<Fact> kind) {
     int count = 0;
     for (Entry entry : entries) {
@@ -85,11 +93,13 @@ public record History(
     DatesAlone.settle(happenings);
 
     Reasons.putLast(happenings);
+    Map<String, Integer> visitSites = visitSites(entries);
+    WholeVisits.join(entries, visitSites);
     var events = new IdentityHashMap<Entry, List<Event>>(entries.size());
     for (Happening happening : happenings) {
       maker.make(happening, events.computeIfAbsent(happening.entry, _ -> new ArrayList<>(2)));
     }
-    Map<String, Integer> visitSites = visitSites(entries);
+
     List<Outcome> outcomes = new ArrayList<>(entries.size());
     for (Entry entry : entries) {
       List<Event> made = events.getOrDefault(entry, List.of());

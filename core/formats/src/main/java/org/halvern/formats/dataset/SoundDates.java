@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.table.Release;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,19 @@ final class SoundDates {
   /** Leaves out the facts for which no date can be had. */
   static List<Happening> of(List<Entry> entries) {
     return new SoundDates(entries).settle();
+  }
+
+  /** Whether release 0.4 may have dated one of these facts otherwise. */
+  static boolean mayDifferIn04(List<Entry> entries) {
+    var dates = new SoundDates(entries);
+    dates.findBirth(dates.people());
+    return entries.stream()
+        .flatMap(entry -> entry.facts.stream())
+        .anyMatch(
+            fact ->
+                dates.sound(fact.start) == null
+                    ? fact.mayBePlaceholder || fact.end != null || fact.endAge >= 0
+                    : fact.isVisit() && fact.end != null && dates.sound(fact.end) == null);
   }
 
   private List<Happening> settle() {
@@ -145,6 +159,15 @@ final class SoundDates {
       return atAge(birth, fact.age);
     }
     When fallback = sound(fact.fallback);
+    When noted = fallback == null ? ofVisit : fallback;
+    When over = sound(fact.end) == null ? endByAge(fact) : fact.end;
+    if (noted != null
+        && over != null
+        && over.last().isBefore(noted)
+        && entry.rules == Release.CURRENT) {
+      entry.note("it has no start, and ended before its record or visit, so its end is taken");
+      return over;
+    }
     if (fallback != null) {
       entry.note("it has no date of its own, so the date of its record is taken");
       return fallback;
@@ -213,6 +236,9 @@ final class SoundDates {
         entry.note("the death's date is partial, so the end of its month or year is taken");
       }
       return own.last();
+    } else if (fact.mayBePlaceholder && entry.rules == Release.CURRENT) {
+      entry.note("the date of death is a placeholder, so the patient is taken to be alive");
+      return null;
     }
     long date = Long.MIN_VALUE;
     for (Happening known : dated) {
@@ -250,10 +276,10 @@ final class SoundDates {
     When written = fact.end;
     happening.open = fact.open || (written != null && written.date() >= YEAR_3000);
     When end = sound(written);
-    if (end == null && birth != null && fact.endAge >= 0 && fact.endAge <= OLDEST_AGE) {
+    if (end == null && endByAge(fact) != null) {
       happening.entry.note(
           "it has no end, so the day on which the patient reached its age is taken");
-      end = When.day(atAge(birth, fact.endAge).date());
+      end = endByAge(fact);
       fact.tag(Tags.WRITTEN_END, written(written));
     }
     if (end != null) {
@@ -269,6 +295,12 @@ final class SoundDates {
         && (happening.open || end == null || end.date() != written.last().date())) {
       fact.tag(Tags.WRITTEN_END, written(written));
     }
+  }
+
+  private @Nullable When endByAge(Fact fact) {
+    return birth != null && fact.endAge >= 0 && fact.endAge <= OLDEST_AGE
+        ? When.day(atAge(birth, fact.endAge).date())
+        : null;
   }
 
   private static String written(@Nullable When when) {

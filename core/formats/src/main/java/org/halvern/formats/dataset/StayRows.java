@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.halvern.formats.table.Release;
 
 /** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
 final class StayRows {
@@ -96,7 +95,7 @@ final class StayRows {
     for (Mark mark : marks) {
       if (!mark.ends()) {
         waiting = mark.fact.end == null ? mark : null;
-      } else if (mark.entry.rules == Release.CURRENT) {
+      } else if (!mark.entry.rules.isBefore04()) {
         spare = mark;
       }
       Mark end = mark.ends() ? mark : spare != null && spare.holds(mark) ? spare : null;

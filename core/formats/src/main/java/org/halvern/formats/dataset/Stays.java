@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.table.Release;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ public final class Stays {
     public Happening admission;
     @Nullable When end;
     boolean open;
+    private final StayPieces pieces = new StayPieces();
+
+    /** How far a stay with no discharge is known to have lasted. */
+    @Nullable When lastKnown;
+
     public @Nullable Happening discharge;
     @Nullable Stay previous;
     @Nullable Stay next;
@@ -49,7 +55,9 @@ public final class Stays {
     private boolean holdsStartOf(Stay later) {
       When start = later.admission.start;
       boolean isWard = later.admission.fact.intensiveCare;
-      if (end == null) {
+      if (pieces.goOnInto(start)) {
+        return true;
+      } else if (end == null) {
         return start.date() == admission.start.date() || (open && isWard && mayLastUntil(start));
       } else if (end.isTimed() && start.isTimed()) {
         return start.time() <= end.time();
@@ -72,6 +80,16 @@ public final class Stays {
         known = Math.max(known, (visit.end == null ? visit.start : visit.end).date());
       }
       return admission.fact.holdsEveryLaterWard || later.date() - known <= LONGEST_SILENCE;
+    }
+
+    /** Until release 0.4, any unfinished visit kept its stay open. */
+    private void weigh(StayPieces.Piece piece) {
+      if (admission.entry.rules == Release.CURRENT) {
+        pieces.add(piece);
+        open = pieces.areOpen();
+        end = pieces.areFinished() ? pieces.lastEnd() : end;
+        lastKnown = end;
+      }
     }
 
     private void join(Stay other) {
@@ -222,11 +240,13 @@ public final class Stays {
     stays.sort(Comparator.comparing(stay -> stay.admission, BY_START));
     List<Stay> joined = new ArrayList<>();
     for (Stay stay : stays) {
+      var piece = new StayPieces.Piece(stay.admission, stay.end, stay.open);
       if (!joined.isEmpty() && joined.getLast().holdsStartOf(stay)) {
         joined.getLast().join(stay);
       } else {
         joined.add(stay);
       }
+      joined.getLast().weigh(piece);
     }
     return joined;
   }

@@ -32,9 +32,9 @@ import org.halvern.formats.table.Release;
 import org.halvern.model.Event;
 
 /**
- * Ties one patient's events to those that releases 0.3 and 0.2 made of the same rows, so that a
- * site that they loaded doubles none of them, and keeps their corrections. Each release's events
- * are tied to those of the one before, as that release did itself.
+ * Ties one patient's events to those that releases 0.2 to 0.4 made of the same rows, so that a site
+ * that they loaded doubles none of them, and keeps their corrections. Each release's events are
+ * tied to those of the one before, as that release did itself.
  */
 public final class PreviousIds {
 
@@ -66,7 +66,9 @@ public final class PreviousIds {
 
   private List<Outcome> settleAs(Release release, List<Entry> entries) throws IOException {
     Release before = release;
-    if (release == Release.CURRENT && differIn03(entries)) {
+    if (release == Release.CURRENT && differIn04(entries)) {
+      before = Release.R0_4;
+    } else if (!release.isBefore04() && differIn03(entries)) {
       before = Release.R0_3;
     } else if (release != Release.R0_2 && differIn02(entries)) {
       before = Release.R0_2;
@@ -96,6 +98,12 @@ public final class PreviousIds {
         .toList();
   }
 
+  private static boolean differIn04(List<Entry> entries) {
+    return entries.stream()
+            .anyMatch(row -> row.previous != null && row.previous.rules == Release.R0_4)
+        || History.mayHaveSettledOtherwiseIn04(entries);
+  }
+
   private static boolean differIn03(List<Entry> entries) {
     return KeylessStays.mayMatter(entries)
         || entries.stream()
@@ -117,7 +125,7 @@ public final class PreviousIds {
   }
 
   private List<Outcome> settleAlone(Release release, List<Entry> entries) {
-    if (release == Release.CURRENT) {
+    if (!release.isBefore04()) {
       return KeylessStays.settle(entries, history);
     }
     // In release 0.2, two spellings of one pseudonym were two patients.

@@ -131,6 +131,9 @@ record ClinicalResources(References references, Notation notation) {
     if (resource.equals(container)) {
       former = fullTime(start) == null ? fullTime(recorded) : fullTime(start);
     }
+    if (resource.has(Extensions.DATE)) {
+      recorded = Elements.start(resource.path(Extensions.DATE), notation);
+    }
     Course course = Course.of(resource, notation);
     Map<String, String> tags = new HashMap<>(0);
     if (Elements.type(resource).equals("MedicationRequest")) {
@@ -173,12 +176,10 @@ record ClinicalResources(References references, Notation notation) {
               ? Elements.start(issueOfReport(resource, container), notation)
               : recorded;
     }
-    // A refill may repeat the dates of a course that is over.
-    boolean lacksEnd =
-        end == null || (resource.has("daysSupply") && start != null && end.last().isBefore(start));
     When last =
-        lacksEnd && kind.domain.equals("drug")
-            ? course.endAfter(start == null ? recorded : start)
+        (kind.domain.equals("drug") || resource.has(Extensions.LENGTH))
+                && Elements.end(time, notation) == null
+            ? course.endByLength(start == null ? recorded : start)
             : null;
     if (last != null) {
       tags.put(Tags.WRITTEN_END, end == null ? Tags.NONE : EventTimes.formatDate(end.date()));

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.halvern.formats.Notation;
@@ -35,11 +37,13 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
 
   /** The first date that its instructions state. */
   @Nullable When start() {
-    return Elements.earliest(timings().map(timing -> Elements.start(timing, notation)));
+    When stated = Elements.earliest(timings().map(timing -> Elements.start(timing, notation)));
+    return stated != null ? stated : Elements.start(drug.path(Extensions.COURSE), notation);
   }
 
   @Nullable When end() {
-    return Elements.lastEnd(timings().toList(), notation);
+    When stated = Elements.lastEnd(timings().toList(), notation);
+    return stated != null ? stated : Elements.end(drug.path(Extensions.COURSE), notation);
   }
 
   /**
@@ -58,6 +62,8 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
       // A first step with a length and no date begins with the order.
       boolean beginsEarlier =
           written.isBefore(stated)
+              && !drug.path(Extensions.COURSE).has("start")
+              && !steps.isEmpty()
               && Elements.start(steps.getFirst().path("timing"), notation) == null
               && daysOf(steps.getFirst()) > 0;
       return isMoreExact || beginsEarlier ? written : stated;
@@ -82,9 +88,56 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
         : Elements.days(supply);
   }
 
+  /** The end that its lengths give if it begins then. Null if {@link #end} counts instead. */
+  @Nullable When endByLength(@Nullable When start) {
+    When ofSteps = endOfMixedSteps(start);
+    When instructed = ofSteps == null ? end() : ofSteps;
+    if (instructed == null) {
+      return endAfter(start, days());
+    }
+    // A dispense may repeat the dates of the whole order, even if that is over.
+    When supplied = endAfter(start, daysDispensed());
+    return start != null
+            && supplied != null
+            && (supplied.isBefore(instructed.last())
+                || (drug.has("daysSupply") && instructed.last().isBefore(start)))
+        ? supplied
+        : ofSteps;
+  }
+
+  /** Null unless some steps state their end, and one that has only a length lasts longer. */
+  private @Nullable When endOfMixedSteps(@Nullable When start) {
+    if (timings().allMatch(timing -> Elements.end(timing, notation) == null)) {
+      return null;
+    }
+    When last = null;
+    boolean isStated = false;
+    Map<Integer, List<JsonNode>> bySequence =
+        steps.stream()
+            .filter(step -> step.has("timing"))
+            .collect(
+                Collectors.groupingBy(
+                    step -> step.path("sequence").asInt(), TreeMap::new, Collectors.toList()));
+    for (List<JsonNode> together : bySequence.values()) {
+      When next = last == null ? start : When.day(last.date() + SECONDS_PER_DAY);
+      for (JsonNode step : together) {
+        When from = Elements.start(step.path("timing"), notation);
+        When stated = Elements.end(step.path("timing"), notation);
+        When end =
+            stated != null ? stated.last() : endAfter(from == null ? next : from, daysOf(step));
+        if (end == null) {
+          return null;
+        } else if (last == null || last.isBefore(end)) {
+          last = end;
+          isStated = stated != null;
+        }
+      }
+    }
+    return isStated ? null : last;
+  }
+
   /** Its last day if it begins then, or its last instant if it is timed by the hour. */
-  @Nullable When endAfter(@Nullable When start) {
-    double days = days();
+  private @Nullable When endAfter(@Nullable When start, double days) {
     if (start == null || start.isPartial() || !(days > 0 && days <= MAX_DAYS)) {
       return null;
     } else if (start.isTimed() && (days < 1 || isByTheHour())) {
@@ -106,7 +159,10 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
     double fills = 1 + drug.path("dispenseRequest").path("numberOfRepeatsAllowed").asInt(0);
     // A dispense may repeat the instructions of the whole order, and supply only a part of it.
     return DoubleStream.of(
-            drug.has("daysSupply") ? daysSupply() : Double.NaN,
+            drug.has("daysSupply") || daysDispensed() < daysOfSteps()
+                ? daysDispensed()
+                : Double.NaN,
+            Elements.days(drug.path(Extensions.LENGTH)),
             daysOf(drug.path("effectiveTiming").path("repeat"), drug),
             daysOfSteps(),
             fills * daysSupply(),
@@ -115,6 +171,13 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
         .filter(days -> days > 0)
         .findFirst()
         .orElse(Double.NaN);
+  }
+
+  private double daysDispensed() {
+    if (drug.has("daysSupply")) {
+      return daysSupply();
+    }
+    return Elements.type(drug).equals("MedicationDispense") ? daysOfQuantity() : Double.NaN;
   }
 
   /** Steps follow each other by their sequence, and those of one sequence run side by side. */
@@ -172,11 +235,17 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
 
   private static double dosesPerDay(JsonNode repeat) {
     int times = Math.max(repeat.path("timeOfDay").size(), repeat.path("when").size());
+    int weekdays = repeat.path("dayOfWeek").size();
+    double shareOfDays = weekdays == 0 ? 1 : weekdays / 7.0;
     if (!repeat.has("period")) {
-      return times > 0 && !repeat.has("dayOfWeek") ? times : Double.NaN;
+      return times > 0 ? times * shareOfDays : Double.NaN;
     }
     double days = number(repeat.path("period")) * Elements.daysPer(text(repeat.path("periodUnit")));
-    return first(repeat, "frequencyMax", "frequency").asInt(Math.max(1, times)) / days;
+    int doses = first(repeat, "frequencyMax", "frequency").asInt(Math.max(1, times));
+    // Weekdays pick among the days of a daily rule, and spell out those of a weekly one.
+    return days <= 1
+        ? doses * shareOfDays / days
+        : Math.max(doses, weekdays * Math.max(1, times)) / days;
   }
 
   private static boolean isAsNeeded(JsonNode step) {

@@ -54,7 +54,7 @@ record Encounters(References references, VisitMap visits, Notation notation) {
     if (admitted != null && !usual.contains(VisitKind.OUTPATIENT)) {
       usual = Set.of(VisitKind.INPATIENT);
     }
-    When admission = admitted != null ? admitted.start : emergency == null ? null : emergency.end;
+    When admission = admitted != null ? admitted.start : endOfEarlier(history, end);
     When from = usual.contains(VisitKind.INPATIENT) && admission != null ? admission : start;
     List<String> names = names(encounter);
     String shown = names.getLast().isEmpty() ? names.getFirst() : names.getLast();
@@ -197,6 +197,22 @@ record Encounters(References references, VisitMap visits, Notation notation) {
               Elements.end(period, notation)));
     }
     return phases;
+  }
+
+  /**
+   * A class that lasts to the encounter's end was changed afterwards, and so dates no admission.
+   */
+  private static @Nullable When endOfEarlier(List<Phase> history, @Nullable When end) {
+    When last = null;
+    for (Phase phase : history) {
+      if (phase.end != null
+          && !phase.kinds.isEmpty()
+          && (phase.kinds.contains(VisitKind.EMERGENCY) || end == null || phase.end.isBefore(end))
+          && (last == null || last.isBefore(phase.end))) {
+        last = phase.end;
+      }
+    }
+    return last;
   }
 
   private static @Nullable Phase firstOf(VisitKind kind, List<Phase> phases) {

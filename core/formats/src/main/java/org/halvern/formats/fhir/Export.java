@@ -47,7 +47,8 @@ record Export(List<Path> files, Manifests manifests, Charset encoding, StandIns 
         new Ndjson<>(
                 files.get(file),
                 wanted,
-                resource -> conversion.apply(standIns.putInto(resource), number),
+                resource ->
+                    conversion.apply(standIns.putInto(Extensions.putInto(resource)), number),
                 new Numbering<>(this, file, sink))
             .read(encoding);
       }

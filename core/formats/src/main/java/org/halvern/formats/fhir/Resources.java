@@ -9,6 +9,7 @@ import java.util.Set;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
+import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Patients.Subject;
@@ -23,7 +24,7 @@ final class Resources {
 
   /** These hold no event, and narratives and attachments can be huge. */
   private static final Set<String> UNUSED =
-      Set.of("text", "participant", "content", "presentedForm", "photo", "note", "extension");
+      Set.of("text", "participant", "content", "presentedForm", "photo", "note");
 
   /** What tells whose the events are that a resource of another type contains. */
   private static final Set<String> OF_ANY_TYPE =
@@ -229,10 +230,12 @@ final class Resources {
     boolean dies = Patients.isDead(patient) && !(isReplaced && patients.tellsOfDeath(survivor));
     if (dies) {
       When death = Elements.start(patient.path("deceasedDateTime"), notation);
-      entry
-          .death(death)
-          .orElse(
-              death == null ? Elements.start(knownDeadBy(patient, exportTime), notation) : null);
+      Fact fact = entry.death(death);
+      if (death == null) {
+        fact.orElse(Elements.start(knownDeadBy(patient, exportTime), notation));
+      } else if (!patient.path("deceasedBoolean").asBoolean()) {
+        fact.unlessPlaceholder();
+      }
     }
     if (!isReplaced) {
       entry.birth(Elements.start(birth(patient), notation));

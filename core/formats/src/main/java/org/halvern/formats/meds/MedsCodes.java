@@ -104,7 +104,7 @@ final class MedsCodes {
 
   /** Any thread may call it. */
   CodeMeaning of(String code) {
-    return Mended.isLookingBack()
+    return Mended.isBefore04()
         ? of03(code)
         : Mended.in04(remembered(meanings, code, this::find), () -> of03(code));
   }

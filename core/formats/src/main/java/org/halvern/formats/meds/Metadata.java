@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
-import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.halvern.formats.table.ParquetCodecs;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +64,8 @@ public record Metadata(
         } else {
           read(file, codes);
         }
+      } catch (Refusal refusal) {
+        throw refusal;
       } catch (IOException | RuntimeException e) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT,
@@ -90,7 +92,7 @@ public record Metadata(
   }
 
   private static void read(Path file, Map<String, Metadata> codes) throws IOException {
-    try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file));
+    try (ParquetFileReader reader = ParquetCodecs.open(file);
         RowReader rows = reader.rowReader()) {
       var cells =
           new Cells(

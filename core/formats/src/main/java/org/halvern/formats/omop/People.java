@@ -59,7 +59,7 @@ record People(Concepts concepts) {
 
     When died = DEATH.of(row);
     if (Entry.isDeath(died)) {
-      entry.death(died).formerCode("");
+      entry.death(died).unlessPlaceholder().formerCode("");
     }
   }
 

@@ -142,7 +142,7 @@ public final class SyntheaImport {
     entry.sex(Codes.sex(row.text("gender")));
     When death = row.when("deathdate");
     if (Entry.isDeath(death)) {
-      entry.death(death);
+      entry.death(death).unlessPlaceholder();
     }
     return entry;
   }

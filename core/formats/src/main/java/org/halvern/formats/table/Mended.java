@@ -68,27 +68,37 @@ public final class Mended {
    * @param of03 runs by the rules of those releases, and not at all in a first load
    */
   public static <T> T in04(T mended, Supplier<T> of03) {
+    return after(Release.R0_3, mended, of03);
+  }
+
+  /** Likewise for a rule that held until release 0.4. */
+  public static <T> T in05(T mended, Supplier<T> of04) {
+    return after(Release.R0_4, mended, of04);
+  }
+
+  private static <T> T after(Release last, T mended, Supplier<T> old) {
     State state = STATE.get();
-    if (state.rules == null) {
+    Release rules = state.rules;
+    if (rules == null) {
       return mended;
-    } else if (state.rules != Release.CURRENT) {
-      return of03.get();
+    } else if (rules.compareTo(last) >= 0) {
+      return old.get();
     }
-    state.rules = Release.R0_3;
+    state.rules = last;
     try {
-      if (!mended.equals(of03.get())) {
-        state.differing.add(Release.R0_3);
+      if (!mended.equals(old.get())) {
+        state.differing.add(last);
       }
     } finally {
-      state.rules = Release.CURRENT;
+      state.rules = rules;
     }
     return mended;
   }
 
-  /** Whether the row is being converted by an earlier release's rules. */
-  public static boolean isLookingBack() {
+  /** Whether the row is being converted by the rules of release 0.3 or 0.2. */
+  public static boolean isBefore04() {
     Release rules = STATE.get().rules;
-    return rules != null && rules != Release.CURRENT;
+    return rules != null && rules.isBefore04();
   }
 
   /**

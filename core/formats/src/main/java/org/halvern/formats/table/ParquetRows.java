@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.base.Throwables;
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -109,7 +108,7 @@ final class ParquetRows extends FileRows {
 
   static void read(Path file, Notation notation, List<String> required, Table.Reading reading)
       throws IOException {
-    try (ParquetFileReader reader = decode(file, () -> ParquetFileReader.open(InputFile.of(file)));
+    try (ParquetFileReader reader = decode(file, () -> ParquetCodecs.open(file));
         ParquetCells rows =
             decode(file, () -> new ParquetCells(reader, flatColumns(reader.getFileSchema())))) {
       var row =
@@ -326,6 +325,8 @@ final class ParquetRows extends FileRows {
   private static <T> T decode(Path file, Step<T> step) {
     try {
       return step.run();
+    } catch (Refusal refusal) {
+      throw refusal;
     } catch (IOException | RuntimeException | LinkageError e) {
       // The library wraps it, but it is no fault of the file's.
       if (Throwables.getRootCause(e) instanceof OutOfMemoryError error) {
@@ -341,7 +342,7 @@ final class ParquetRows extends FileRows {
       return "its decompressor is unpacked into %s, which must be writable and not mounted noexec; name another folder with HALVERN_OPTS=-Djava.io.tmpdir=FOLDER"
           .formatted(System.getProperty("java.io.tmpdir"));
     } else if (all.toLowerCase(Locale.ROOT).matches("(?s).*(brotli|lzo).*")) {
-      return "Brotli and LZO are not read; write it with Snappy, gzip, zstd or LZ4";
+      return "Brotli and LZO are not read; write it with Snappy, gzip, zstd or LZ4_RAW";
     }
     return String.valueOf(Throwables.getRootCause(failure).getMessage());
   }

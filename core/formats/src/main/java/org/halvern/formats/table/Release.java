@@ -5,9 +5,14 @@ import java.util.List;
 /** Whose rules a row is read by. */
 public enum Release {
   CURRENT,
+  R0_4,
   R0_3,
   R0_2;
 
   /** The newest first. */
-  public static final List<Release> EARLIER = List.of(R0_3, R0_2);
+  public static final List<Release> EARLIER = List.of(R0_4, R0_3, R0_2);
+
+  public boolean isBefore04() {
+    return compareTo(R0_4) > 0;
+  }
 }

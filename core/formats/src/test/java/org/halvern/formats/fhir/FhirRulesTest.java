@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.Imported;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,25 @@ class FhirRulesTest {
         .skip(1)
         .map(example -> example.lines().toList())
         .map(lines -> dynamicTest(lines.getFirst(), () -> check(lines)));
+  }
+
+  @Test
+  void encountersThatArePartsOfOneAreOneVisitAtOneSite() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (String part :
+        List.of(
+            "id:'bed',partOf:@Encounter/ward",
+            "id:'ward',partOf:@Encounter/stay",
+            "id:'other',partOf:@Encounter/stay")) {
+      lines.add(
+          json("Encounter{%s,subject:@Patient/p,period:{start:'2020-01-01'}}".formatted(part)));
+    }
+    lines.add(json("Observation{subject:@Patient/p,code:$1,encounter:@Encounter/bed}"));
+    Files.write(root.resolve("a.ndjson"), lines);
+
+    var sites = Imported.from(root).siteOfEvent();
+    assertThat(sites.keySet()).hasSize(4).allMatch(event -> event.details().visit().equals("stay"));
+    assertThat(sites.values().stream().distinct()).hasSize(1);
   }
 
   private void check(List<String> lines) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.formats.omop.OmopFolder.CONDITIONS;
 import static org.halvern.formats.omop.OmopFolder.VISITS;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,6 +18,8 @@ import org.halvern.model.Event;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StaysTest {
   @TempDir Path path;
@@ -163,5 +166,48 @@ class StaysTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * A row is its first and last day of January; "+" says "still a patient", and "i" intensive care.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "05-15+ 15-25, 05..25, 25",
+    "05-15+ 05-25, 05..25, 25",
+    "05-15+ 05-15, 05..15, 15",
+    "05- 05-25, 05..25, 25",
+    "05-25 10-, 05..25, 25",
+    "05-25 10-i, 05..25, 25",
+    "05-10+ 11-20+ 21-25, 05..25, 25",
+    "05-10+i 11-25i, 05..25, 25",
+    "05-10+ 05-15 16-25, 05..15 16..25, 15 25",
+    "05-10+ 12-25, 05..10 12..25, 25",
+    "05-10+ 11-20+, 05..open, ''",
+    "05-20+ 10-15, 05..open, ''",
+    "05-10+ 10-15i, 05..open, ''",
+    "05- 05-15i, 05..open, ''",
+    "05-15 10-20+, 05..open, ''"
+  })
+  void anUnfinishedRowCountsUntilAnotherTellsOfTheWholeStaysEnd(
+      String rows, String stays, String discharges) throws IOException {
+    List<String> lines = new ArrayList<>(List.of(VISITS + ",discharged_to_concept_id"));
+    for (String row : Splitter.on(' ').split(rows)) {
+      String end = row.substring(3).replaceAll("\\D", "");
+      lines.add(
+          "%d,7,%d,2020-01-%s,,%s,,%d"
+              .formatted(
+                  lines.size(),
+                  row.contains("i") ? 32037 : 9201,
+                  row.substring(0, 2),
+                  end.isEmpty() ? "" : "2020-01-" + end,
+                  row.contains("+") ? 32220 : 0));
+    }
+    folder.with("visit_occurrence", lines.toArray(String[]::new)).load();
+
+    assertThat(String.join(" ", folder.times("ADT:stay")).replace("2020-01-", "")).isEqualTo(stays);
+    assertThat(String.join(" ", folder.times("ADT:discharge")).replace("2020-01-", ""))
+        .isEqualTo(discharges);
+    assertThat(folder.all("ADT:admission")).hasSameSizeAs(folder.all("ADT:stay"));
   }
 }

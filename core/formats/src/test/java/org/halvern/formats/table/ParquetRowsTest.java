@@ -1,8 +1,11 @@
 package org.halvern.formats.table;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -49,5 +52,17 @@ class ParquetRowsTest {
         });
     assertThat(sizes).allMatch(size -> size < 10);
     assertThat(sizes.stream().mapToInt(size -> size).sum()).isEqualTo(300);
+  }
+
+  @Test
+  void hadoopsLz4IsRefusedByName() throws IOException, SQLException {
+    Path file = folder.resolve("a.parquet");
+    ParquetFiles.write(file, "SELECT 7 AS id");
+    // The footer has the codec after the column's name: 1 for Snappy and 5 for LZ4, both doubled.
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("id\025\002", "id\025\012"), ISO_8859_1);
+
+    assertThatThrownBy(() -> new Table("a", file, Notation.DEFAULT).read(List.of(), _ -> {}))
+        .hasMessageContaining("LZ4 in Hadoop's framing, which is not read");
   }
 }

@@ -17,6 +17,7 @@ from ..names import DAY, Names, iso
 from ..queries import GROUP_CODE, PLAIN_CODES
 
 _PATIENCE_SECONDS = 120
+_CONSENT = "--lose-withdrawals"
 GAP_ACT = "rebuild-ledger"
 
 
@@ -100,6 +101,8 @@ class Admin:
     def perform(self, act: Act, *words: str | Path, java_options: str = "") -> None:
         until = self._history.now() + _PATIENCE_SECONDS
         while (done := self._cluster.command(*words, java_options=java_options)).returncode:
+            if act.name == "accept-loss" and _CONSENT in done.stderr and _CONSENT not in words:
+                words = (*words, _CONSENT)
             if self._history.now() > until or self._give_up.wait(1):
                 self._history.add(
                     Finding("admin", act.start, f"halvern {' '.join(map(str, words))}: {done.stderr[-400:]}")

@@ -273,7 +273,7 @@ class OpenApiTest {
         Map.of("patients", List.of("gone"), "undo", true));
     call(200, "ledger", "GET", "/v1/admin/withdrawals", null);
     call(200, "ledger", "PUT", "/v1/admin/sites/a", null);
-    call(409, "ledger", "POST", "/v1/admin/sites/a/accept-loss", null);
+    call(409, "ledger", "POST", "/v1/admin/sites/a/accept-loss", Map.of("loseWithdrawals", false));
     String counts = IssuedTokens.PREFIX + ClusterDirectory.newSecret();
     var terms =
         Map.of(

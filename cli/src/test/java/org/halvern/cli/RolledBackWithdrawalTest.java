@@ -47,6 +47,11 @@ final class RolledBackWithdrawalTest {
     // The backup has the withdrawal, but no mark of the ledger.
     TestCluster.delete(folderOf("a-1"));
     CLUSTER.run("restore", "--site", "a", backup).succeeded();
+    assertThat(CLUSTER.run("up").expect(1).err()).contains("halvern accept-loss --site a");
+    assertThat(ask()).isInstanceOf(Answer.Incomplete.class);
+    assertThat(CLUSTER.run("accept-loss", "--site", "a").expect(1).err())
+        .contains("--lose-withdrawals");
+    CLUSTER.run("accept-loss", "--site", "a", "--lose-withdrawals").succeeded();
     CLUSTER.run("up").succeeded();
     assertThat(((Answer.Complete) ask()).members()).containsExactly("stays");
 

@@ -2,6 +2,7 @@ package org.halvern.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Map;
 import org.halvern.cli.common.ExitCode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,10 +25,18 @@ public final class AcceptLossCommand extends LedgerCommand {
   @Option(names = "--site", required = true, paramLabel = "S", description = "The restored site.")
   private String site = "";
 
+  @Option(
+      names = "--lose-withdrawals",
+      description =
+          "Only if a restarted or rebuilt ledger waits for this site. Any withdrawal or revocation"
+              + " that only the site knew of, and its backup lacks, is lost, so repeat them all.")
+  private boolean loseWithdrawals;
+
   @Override
   public Integer call() throws IOException {
-    JsonNode now = admin("POST", null, "sites", site, "accept-loss");
-    if (!now.has("lostVersion")) {
+    JsonNode now =
+        admin("POST", Map.of("loseWithdrawals", loseWithdrawals), "sites", site, "accept-loss");
+    if (!now.has("reported")) {
       out()
           .printf(
               "The loss of site %s was accepted already, and it has lost nothing since. It is at version %d.%n",
@@ -38,6 +47,13 @@ public final class AcceptLossCommand extends LedgerCommand {
     if (!now.path("reported").asBoolean()) {
       out()
           .printf("The loss is accepted. Site %s gets a new version once it has a leader.%n", site);
+      return ExitCode.DONE;
+    }
+    if (!now.has("lostVersion")) {
+      out()
+          .printf(
+              "Site %s serves what its backup held. The ledger cannot tell whether it had more; send any later writes again.%n",
+              site);
       return ExitCode.DONE;
     }
     out()

@@ -165,11 +165,22 @@ public final class RebuildLedgerCommand extends LedgerCommand {
       JsonNode ledger = admin("GET", null, "ledger");
       Set<String> missing = new TreeSet<>();
       ledger.path("missingSites").fieldNames().forEachRemaining(missing::add);
+      List<String> restored =
+          missing.stream()
+              .filter(site -> ledger.path("missingSites").path(site).asText().equals("restored"))
+              .toList();
+      restored.forEach(missing::remove);
       if (!ledger.path("missingSites").equals(last)) {
         last = ledger.path("missingSites");
         giveUp = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
       }
       if (giveUp.passed() || missing.stream().noneMatch(site -> mostAnswer(inspector, site))) {
+        for (String site : restored) {
+          out()
+              .printf(
+                  "Site %s was restored, and is missing until you run: halvern accept-loss --site %1$s%n",
+                  site);
+        }
         return missing;
       }
       Thread.sleep(POLL);

@@ -46,8 +46,8 @@ public final class RestoreCommand extends HalvernCommand {
             """
             Restored site %s into %s. Now start all of its replicas, each on its own machine:
               halvern up --dir %3$s --node %4$s
-            If the site acknowledged writes after this backup, 'halvern status' says so, and the
-            site stays missing until an admin gives those writes up:
+            If the site acknowledged writes after this backup, or the ledger cannot tell, 'halvern status'
+            says so, and the site stays missing until an admin gives those writes up:
               halvern accept-loss --dir %3$s --site %1$s
             If the ledger's disks went back too, run 'halvern rebuild-ledger', and repeat every withdrawal.
             """,

@@ -37,7 +37,17 @@ public record ClusterHealth(List<NodeReport> reports) {
     Role suspect = isLedgerOut() ? Role.LEDGER : Role.SITE;
     List<GroupHealth> causes = failing.stream().filter(group -> group.role() == suspect).toList();
     return !failing.isEmpty()
-        && (causes.isEmpty() ? failing : causes).stream().allMatch(GroupHealth::awaitsAdmin);
+        && (causes.isEmpty() ? failing : causes)
+            .stream().allMatch(group -> group.awaitsAdmin() || isRestored(group));
+  }
+
+  /** Whether the ledger keeps this site waiting for {@code accept-loss}. */
+  private boolean isRestored(GroupHealth group) {
+    String site = group.members().getFirst().node().site();
+    return site != null
+        && reports.stream()
+            .anyMatch(
+                one -> one.said().path("missingSites").path(site).asText().equals("restored"));
   }
 
   /** Whether each group could spare a node, whatever the state of any other group. */

@@ -70,20 +70,31 @@ public final class LedgerAdmin {
   }
 
   public void retireSiteInDoubt(String who, String site) {
-    String subject = site + ", with any withdrawal or revocation that only it knew of";
-    act(
-        new Act(who, "retire-site", subject, List.of(), List.of(site)),
-        about(site).setRetireSite(NOTHING));
+    act(inDoubt(who, "retire-site", site), about(site).setRetireSite(NOTHING));
   }
 
   /** Lets the site report again with what it has left, unless it has moved past the lost one. */
   public Standing acceptLoss(String who, String site, long lostVersion, Holdings left) {
+    return act(who, "accept-loss", site, loss(site, lostVersion, left)).getStanding();
+  }
+
+  public Standing acceptLossInDoubt(String who, String site, long lostVersion, Holdings left) {
+    return act(inDoubt(who, "accept-loss", site), loss(site, lostVersion, left)).getStanding();
+  }
+
+  private static Act inDoubt(String who, String kind, String site) {
+    String subject = site + ", with any withdrawal or revocation that only it knew of";
+    return new Act(who, kind, subject, List.of(), List.of(site));
+  }
+
+  private static Command.Builder loss(String site, long lostVersion, Holdings left) {
     AcceptLoss.Builder loss =
         AcceptLoss.newBuilder()
             .setLostVersion(lostVersion)
             .setRestored(left.getPoint())
-            .setRestoredLosses(left.getLosses());
-    return act(who, "accept-loss", site, about(site).setAcceptLoss(loss)).getStanding();
+            .setRestoredLosses(left.getLosses())
+            .setHoldsFloor(left.getHoldsAskedPoint());
+    return about(site).setAcceptLoss(loss);
   }
 
   public void pin(String who, String snapshotId, String note) {

@@ -165,7 +165,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Asks for the site's standing until this replica can vouch for the floor and for the ledger. */
   public void learnFloor() {
-    if (!witnessing.hasHeardFloor() || witnessing.mayHaveForgotten()) {
+    if (!witnessing.hasHeardFloor() || witnessing.mayHaveForgotten() || witnessing.isRestored()) {
       var _ = admin().standing(node.self().requireSite());
     }
   }
@@ -206,6 +206,7 @@ public final class LedgerClient implements AutoCloseable {
    */
   public void showHoldings(
       Function<Mark, Optional<SiteReport>> appliedIfFinal, SiteLedger.Lineage lineage) {
+    witnessing.holdsBy(lineage);
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.HOLDINGS,

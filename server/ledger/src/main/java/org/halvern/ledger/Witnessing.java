@@ -23,6 +23,7 @@ import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Mention;
 import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Seatings;
@@ -37,7 +38,9 @@ import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.work.KeptThreads;
 import org.halvern.replication.Mark;
+import org.halvern.replication.RestoreMark;
 import org.halvern.replication.Seating;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in keeping the ledger from forgetting what it has answered.
@@ -57,6 +60,9 @@ final class Witnessing {
   private final boolean atSite;
   private final HighestSeen seen;
   private final RememberedSites sites;
+  private final RestoreMark restoreMark;
+  private volatile long restoreId;
+  private volatile SiteLedger.Lineage lineage = (_, _) -> false;
   private volatile LongSupplier withdrawals = () -> 0;
 
   private volatile Supplier<Seating> seating = () -> Seating.NONE;
@@ -81,6 +87,8 @@ final class Witnessing {
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
     sites = new RememberedSites(node.dataDir().resolve(SITES_FILE));
+    restoreMark = new RestoreMark(node.dataDir());
+    restoreId = restoreMark.id();
     if (atSite) {
       node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
       node.rpcServer()
@@ -104,6 +112,9 @@ final class Witnessing {
     List<String> unlisted = sites.unlisted();
     if (atSite && !unlisted.isEmpty() && (command.hasFloor() || command.hasReport())) {
       request.getCommandBuilder().addAllUnlistedSites(unlisted);
+    }
+    if (atSite && command.hasFloor()) {
+      request.getCommandBuilder().setRestoreId(restoreId);
     }
     return request;
   }
@@ -129,11 +140,32 @@ final class Witnessing {
     }
     if (hasFloor) {
       hasHeardFloor = true;
+      endRestoreIfHeld(standing.getFloor());
     }
     if (standing.getHasAllWithdrawals() && standing.getWithdrawals() == withdrawals.getAsLong()) {
       mayHaveForgotten = false;
     }
     telling.ifPresent(Telling::awaitMajority);
+  }
+
+  private void endRestoreIfHeld(Point floor) {
+    if (isRestored() && lineage.holds(floor.getPosition(), floor.getHash())) {
+      try {
+        restoreMark.remove();
+        restoreId = 0;
+      } catch (IOException e) {
+        LoggerFactory.getLogger(Witnessing.class)
+            .warn("Could not note that the restore is whole", e);
+      }
+    }
+  }
+
+  boolean isRestored() {
+    return restoreId != 0;
+  }
+
+  void holdsBy(SiteLedger.Lineage lineage) {
+    this.lineage = lineage;
   }
 
   boolean mayHaveForgotten() {
@@ -171,6 +203,7 @@ final class Witnessing {
     return complete(
         testimony
             .setMayHaveForgotten(mayHaveForgotten)
+            .setRestoreId(restoreId)
             .setWithdrawals(withdrawals.getAsLong())
             .addAllMentions(Mentions.in(node.cluster(), remembered)));
   }

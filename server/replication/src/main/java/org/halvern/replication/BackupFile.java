@@ -139,6 +139,10 @@ public final class BackupFile {
                     backup,
                     found -> requireOf(cluster, site, found, backup),
                     name -> createInside(unpacked, name));
+            // It comes before the data, so that no crash leaves those without it.
+            if (site != null && !Replicas.hasHistory(dataDir)) {
+              new RestoreMark(dataDir).leave();
+            }
             return unpacked;
           },
           folder);

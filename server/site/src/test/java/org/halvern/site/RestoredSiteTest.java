@@ -233,6 +233,24 @@ class RestoredSiteTest {
     write("a-1", event("next", 1, "p2"));
   }
 
+  @Test
+  void afterARebuildARestoredSiteWaitsForAnAdmin() throws Exception {
+    start(3);
+    Path backup = backUp("a.zip");
+    cluster.stop(REPLICAS);
+    admin("rebuild", "{\"voidTokens\": true}").expect(200);
+
+    restore(backup, REPLICAS);
+    cluster.leaderOf("a");
+    assertThat(cluster.at(LEDGER).status().at("/missingSites/a").asText()).isEqualTo("restored");
+
+    admin("sites/a/accept-loss", "{\"loseWithdrawals\": true}").expect(200);
+    write("a-2", event("next", 1, "p2"));
+    eventually(
+        "a later restart costs no wait",
+        () -> !Files.exists(cluster.dataDir("a-1").resolve("restored")));
+  }
+
   private void start(int replicas) throws Exception {
     cluster = new TestCluster(root.resolve("net"), List.of("a"), replicas, TestCluster.SMALL);
     write("a-1", FIRST);

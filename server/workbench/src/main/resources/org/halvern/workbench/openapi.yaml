@@ -708,7 +708,7 @@ paths:
                   missingSites:
                     type: object
                     description: The sites that the ledger counts as missing, and why.
-                    additionalProperties: {enum: [unconfirmed, forgotten, unheard]}
+                    additionalProperties: {enum: [unconfirmed, forgotten, unheard, restored]}
                   pins:
                     type: array
                     items: {type: object, properties: {snapshot: {type: string}, note: {type: string}, sites: {type: array, items: {type: string}}}}
@@ -790,6 +790,13 @@ paths:
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Give up the writes that a site restored from an older backup has lost.
       tags: [ledger]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                loseWithdrawals: {type: boolean, description: "Needed while a restarted or rebuilt ledger is unsure who has withdrawn. Gives up what only this site knew of that."}
       responses:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Error"}

@@ -35,7 +35,7 @@ final class Access {
     boolean ownSite = command.getSite().equals(caller.site());
     return switch (command.getKindCase()) {
       case REPORT, FIND_PART, WITHDRAW, WITNESS_WITHDRAWALS, HAND_IN_WITHDRAWALS -> ownSite;
-      case FLOOR -> ownSite || !site;
+      case FLOOR -> ownSite || (!site && command.getRestoreId() == 0);
       case READ_AUDIT -> ownSite || caller.role() == Role.LEDGER;
       case NOTE, READ_TOKENS, TOKEN_VERSION -> true;
       case READ_WITHDRAWALS -> !site || command.getReadWithdrawals().getSealed();

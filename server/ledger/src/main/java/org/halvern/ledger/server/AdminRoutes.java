@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
+import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Outcome;
@@ -108,8 +109,7 @@ final class AdminRoutes {
     LedgerAdmin once = admin.under(RequestKey.of(request));
     if (!admin.withdrawals().getInDoubt() || isRetired(site)) {
       once.retireSite(who.name(), site);
-    } else if (request.contentLength() > 0
-        && Json.readObject(request, MAX_BODY_BYTES).path("loseWithdrawals").booleanValue()) {
+    } else if (givesUpWithdrawals(request)) {
       once.retireSiteInDoubt(who.name(), site);
     } else {
       throw new Refusal(
@@ -137,6 +137,11 @@ final class AdminRoutes {
         request, 200, describe(now).putPOJO("unloggedAt", unlogged).putPOJO("leavesWith", others));
   }
 
+  private static boolean givesUpWithdrawals(Context request) throws IOException {
+    return request.contentLength() > 0
+        && Json.readObject(request, MAX_BODY_BYTES).path("loseWithdrawals").booleanValue();
+  }
+
   /** Refuses a name that the ledger neither knows nor expects. */
   private boolean isRetired(String site) {
     return !Mentions.sites(admin.overview().getDoubts().getExpectedList()).contains(site)
@@ -153,18 +158,31 @@ final class AdminRoutes {
     }
   }
 
-  private void acceptLoss(Context request, Principal who) throws InterruptedException {
+  private void acceptLoss(Context request, Principal who) throws IOException, InterruptedException {
     String site = request.pathParam("site");
     Standing lost = admin.standing(site);
     long lostVersion = lost.getVersion().getVersion();
-    Optional<Holdings> left = LossSurvey.whatIsLeft(node, lost);
+    Optional<Holdings> left = LossSurvey.whatIsLeft(node, lost, admin.overview());
     if (left.isEmpty()) {
       Json.send(request, 200, describe(lost));
       return;
     }
+    boolean inDoubt = !Floors.isKnown(lost) && admin.withdrawals().getInDoubt();
+    if (inDoubt && !givesUpWithdrawals(request)) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          ("the ledger has restarted or was rebuilt, and site %s may have been the last to know that"
+                  + " a patient has withdrawn or a token was revoked. Start the other sites first. If"
+                  + " that does not help, give \"loseWithdrawals\": true (--lose-withdrawals), and then"
+                  + " repeat all withdrawals and revocations since the backup")
+              .formatted(site));
+    }
+    LedgerAdmin once = admin.under(RequestKey.of(request));
     try {
       var _ =
-          admin.under(RequestKey.of(request)).acceptLoss(who.name(), site, lostVersion, left.get());
+          inDoubt
+              ? once.acceptLossInDoubt(who.name(), site, lostVersion, left.get())
+              : once.acceptLoss(who.name(), site, lostVersion, left.get());
     } catch (Refusal refusal) {
       // A command that was sent twice takes effect once, and the second is refused.
       if (admin.standing(site).getLosses() == lost.getLosses()) {
@@ -172,11 +190,14 @@ final class AdminRoutes {
       }
     }
     // The site gets its new version once it has a leader and has reported what it holds.
-    Standing now = standingOnce(site, standing -> !standing.getBehind());
+    Predicate<Standing> hasReported =
+        standing -> !standing.getBehind() && standing.getDoubt().isEmpty();
+    Standing now = standingOnce(site, hasReported);
+    ObjectNode reply = describe(now).put("reported", hasReported.test(now));
     Json.send(
         request,
         200,
-        describe(now).put("lostVersion", lostVersion).put("reported", !now.getBehind()));
+        left.get().getHoldsAskedPoint() ? reply : reply.put("lostVersion", lostVersion));
   }
 
   /** The site's standing as soon as it passes the test, or as it is after some seconds. */

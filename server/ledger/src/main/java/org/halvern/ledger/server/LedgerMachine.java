@@ -25,6 +25,7 @@ import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Genesis;
+import org.halvern.ledger.wire.Restore;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
 import org.halvern.ledger.wire.Roster;
@@ -236,6 +237,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   Doubts doubts() {
     return locked(() -> state == null ? Doubts.getDefaultInstance() : state.doubts());
+  }
+
+  boolean needsAcceptance(Restore restore) {
+    return locked(() -> open().needsAcceptance(restore));
   }
 
   boolean isContradictedBy(String site, Testimony testimony) {

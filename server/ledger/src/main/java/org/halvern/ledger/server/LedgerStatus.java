@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.halvern.ledger.wire.Doubts;
+import org.halvern.ledger.wire.Restores;
 import org.halvern.node.NodeStatus;
 import org.halvern.node.Probe;
 import org.halvern.node.Problem;
@@ -76,7 +77,18 @@ record LedgerStatus(
                   + "; "
                   + REBUILD));
     }
-    Set<String> silent = Sets.difference(missing.keySet(), Set.copyOf(forgotten));
+    Set<String> restored = Restores.waitingSites(doubts);
+    for (String site : Sets.difference(restored, Set.copyOf(forgotten))) {
+      problems.add(
+          new Problem(
+              Problem.Cause.DATA_LOST,
+              Problem.Effect.STOPS_QUERIES,
+              ("site %s was restored, and the ledger, which has restarted or was rebuilt, cannot tell whether its backup has every write."
+                      + " To go on with what it has, start all of its replicas and run \"halvern accept-loss --site %1$s\"")
+                  .formatted(site)));
+    }
+    Set<String> silent =
+        Sets.difference(missing.keySet(), Sets.union(restored, Set.copyOf(forgotten)));
     if (!silent.isEmpty()) {
       problems.add(
           new Problem(
@@ -93,6 +105,7 @@ record LedgerStatus(
     Map<String, String> missing = new TreeMap<>();
     doubts.getUnheardSitesList().forEach(site -> missing.put(site, "unheard"));
     doubts.getDoubtedFromMap().keySet().forEach(site -> missing.put(site, "unconfirmed"));
+    Restores.waitingSites(doubts).forEach(site -> missing.put(site, "restored"));
     doubts.getForgottenSitesList().forEach(site -> missing.put(site, "forgotten"));
     return missing;
   }

@@ -7,7 +7,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Point;
+import org.halvern.ledger.wire.Restores;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
@@ -19,7 +21,8 @@ final class LossSurvey {
 
   /** A history that an earlier accepted loss gave up may be the longer, and must not come back. */
   private static final Comparator<Holdings> BY_HISTORY =
-      Comparator.comparingInt(Holdings::getLosses)
+      Comparator.comparing(Holdings::getHoldsAskedPoint)
+          .thenComparingInt(Holdings::getLosses)
           .thenComparingLong(holdings -> holdings.getPoint().getPosition());
 
   private LossSurvey() {}
@@ -28,14 +31,16 @@ final class LossSurvey {
    * The most that any replica holds. Refuses if one cannot say, or holds everything; but if the
    * site has had a loss accepted, the latter is a repeat of that request, and gives empty.
    */
-  static Optional<Holdings> whatIsLeft(NodeContext node, Standing standing) {
+  static Optional<Holdings> whatIsLeft(NodeContext node, Standing standing, Overview ledger) {
     String site = standing.getVersion().getSite();
+    // Holding the floor shows nothing if the ledger may have forgotten a later one.
+    boolean mayHaveHadMore = Restores.waitingSites(ledger.getDoubts()).contains(site);
     List<NodeConfig> replicas = node.cluster().replicas(site);
     Holdings most = Holdings.getDefaultInstance();
     for (NodeConfig replica : replicas) {
       Holdings holdings = ask(node, replica, standing.getFloor());
-      if (holdings.getHoldsAskedPoint()) {
-        if (standing.getLosses() > 0) {
+      if (holdings.getHoldsAskedPoint() && !mayHaveHadMore) {
+        if (standing.getLosses() > 0 || ledger.getSitesWithAcceptedRestoresList().contains(site)) {
           return Optional.empty();
         }
         throw new Refusal(
@@ -49,7 +54,8 @@ final class LossSurvey {
     }
     if (most.getLosses() > standing.getLosses()) {
       // The ledger has forgotten that loss. Only the site can say how far back it went.
-      return Optional.empty();
+      return Optional.of(most.toBuilder().setHoldsAskedPoint(true).build())
+          .filter(_ -> mayHaveHadMore);
     }
     List<String> removed =
         standing.getReplicasList().stream()

@@ -19,6 +19,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Rebuild;
+import org.halvern.ledger.wire.Restores;
 import org.halvern.ledger.wire.Result;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
@@ -115,6 +116,7 @@ record RebuildRoutes(
                     Rebuild.newBuilder()
                         .setHighestEpoch(highestEpoch)
                         .addAllSites(sites)
+                        .addAllRestores(Restores.in(testimonies))
                         .addAllForgetfulSites(
                             sites.stream().filter(site -> !unbroken.contains(site)).toList())
                         .setLostSecret(body.path("lostSecret").booleanValue()))

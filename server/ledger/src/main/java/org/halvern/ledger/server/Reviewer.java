@@ -17,6 +17,7 @@ import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Mention;
 import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Restores;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.Testimony;
@@ -235,6 +236,9 @@ final class Reviewer implements AutoCloseable {
         Review.newBuilder().setEpoch(doubts.getEpoch()).addAllConfiguredSites(cluster.sites());
     Set<String> forgotten = new TreeSet<>();
     Set<String> vouching = new HashSet<>();
+    Restores.in(heard).stream().filter(machine::needsAcceptance).forEach(review::addRestores);
+    Set<String> restored =
+        Restores.waitingSites(doubts.toBuilder().addAllRestores(review.getRestoresList()).build());
     heard.forEach(
         (witness, testimony) -> {
           String site = witness.site();
@@ -247,7 +251,7 @@ final class Reviewer implements AutoCloseable {
               || machine.isForeign(testimony.getSeen())
               || machine.isContradictedBy(site, testimony)) {
             forgotten.add(site);
-          } else if (testimony.getCounts()) {
+          } else if (testimony.getCounts() && !restored.contains(site)) {
             vouching.add(witness.name());
             if (testimony.getPartsThrough() > review.getPartsThroughOrDefault(site, 0)) {
               review.putPartsThrough(site, testimony.getPartsThrough());

@@ -28,6 +28,9 @@ record Standings(
   Overview overview(Cut newest) {
     Overview.Builder overview = Overview.newBuilder().setNewestSnapshotId(newest.getId());
     for (Site site : sites.all()) {
+      if (recovery.hasAcceptedRestore(site.name)) {
+        overview.addSitesWithAcceptedRestores(site.name);
+      }
       overview.addSites(
           describe(site)
               .addAllOutcomes(Iterables.limit(site.parts.waiting(), LISTED_WAITING_PARTS)));

@@ -2,6 +2,7 @@ package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 import static org.halvern.cli.cases.Hospitals.retraction;
 import static org.halvern.cli.cases.Hospitals.time;
@@ -10,10 +11,13 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import org.halvern.cli.Run;
+import org.halvern.client.Correction;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +108,26 @@ final class CorrectionsHoldTest {
     assertThat(with("PERSON:death")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {UPLOAD, ADOPTION})
+  void aRowIsNotRenumberedWhileItsPartWaits(String request) throws IOException {
+    load(omop("1,2024-01-05,41")).succeeded();
+    Event moved = only(POTASSIUM);
+    var move = new Correction(who, Hospitals.SITES);
+    Path renumbered = omop("2,2024-01-05,41");
+    Run load;
+    try (var between = new Middleman()) {
+      between.beforeAny(
+          request, () -> sites.client().writePart("a", List.of(retraction(moved)), move));
+      load = load(renumbered, "--replace");
+    }
+    var arrived = new Event(who, 1, false, who, POTASSIUM, moved.time(), 41, "");
+    sites.client().writePart("b", List.of(arrived), move);
+    sites.client().writePart("a", List.of(retraction(moved)), move);
+    assertThat(load.expect(2).err()).contains("waits for another site's part");
+    assertThat(values(POTASSIUM)).containsExactly(41.0);
+  }
+
   @Test
   void aRetractedRowGainsNoCodeFromANewerVocabulary() throws IOException {
     load(omop("1,2024-01-05,41")).succeeded();
@@ -112,6 +136,227 @@ final class CorrectionsHoldTest {
       load(withSourceConcept(month + ",2024-0" + month + "-05," + month), "--add").succeeded();
     }
     assertThat(values("LOINC:6298-4")).containsExactly(2.0, 3.0);
+  }
+
+  @Test
+  void aCorrectedRowGainsItWithTheCorrectedValue() throws IOException {
+    load(omop("1,2024-01-05,41")).succeeded();
+    correctValue(only(POTASSIUM), 4.1);
+    for (int month = 2; month <= 3; month++) {
+      load(withSourceConcept(month + ",2024-0" + month + "-05," + month), "--add").succeeded();
+      assertThat(values("LOINC:6298-4")).contains(4.1).isEqualTo(values(POTASSIUM));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theIdOfARowThatWasRenumberedIsRefused(boolean isRenamed) throws IOException {
+    load(omop("1,2024-01-05,41")).succeeded();
+    Event old = only(POTASSIUM);
+    if (isRenamed) {
+      loadInstead(omop("2,2024-01-05,41")).succeeded();
+    } else {
+      load(omop("2,2024-01-05,41"), "--replace").succeeded();
+      load(omop("3,2024-01-05,41"), "--replace").succeeded();
+    }
+    assertThatThrownBy(() -> sites.write("a", retraction(old))).hasMessageContaining("new export");
+  }
+
+  @Test
+  void aRetractedRowStopsItsReturnInAnotherFormat() throws IOException {
+    load(omop("1,2024-03-01,41")).succeeded();
+    Event wrong = retract(POTASSIUM);
+    assertThat(loadInstead(fhir(Fhir.potassium(who, 1, who, 41))).expect(2).err())
+        .contains(wrong.id());
+  }
+
+  @Test
+  void aRetractedResourceStopsItsReturnUnderAnotherIdOrAsARow() throws IOException {
+    load(fhir(Fhir.potassium("first", 1, who, 41))).succeeded();
+    Event wrong = retract(POTASSIUM);
+    Path again = fhir(Fhir.deletion("Observation/first"), Fhir.potassium("second", 1, who, 41));
+    assertThat(load(again).expect(2).err()).contains(wrong.id());
+    assertThat(loadInstead(omop("1,2024-03-01,41")).expect(2).err()).contains(wrong.id());
+  }
+
+  @Test
+  void aRowThatHasLeftIsWatchedForOnItsDateUntilItHasStoppedALoad() throws IOException {
+    load(omop("1,2024-01-05,41")).succeeded();
+    Event wrong = retract(POTASSIUM);
+    load(omop(), "--replace", "--yes").succeeded();
+    load(omop("2,2024-02-05,4"), "--add").succeeded();
+    assertThat(load(omop("3,2024-01-05,41"), "--add").expect(2).err()).contains(wrong.id());
+    load(omop("3,2024-01-05,5"), "--add", "--yes").succeeded();
+    load(omop("4,2024-02-05,4", "5,2024-01-05,5"), "--replace").succeeded();
+  }
+
+  @Test
+  void aRetractedRowOfAnEventFileStopsItsReturnWithAnotherTag() throws IOException {
+    String header = "patient,code,time,value,tags";
+    String row = who + "," + POTASSIUM + ",2024-01-05,41,status=";
+    load(sites.file(header, row + "preliminary"), "--replace").succeeded();
+    Event wrong = retract(POTASSIUM);
+    String later = row.replace("01-05", "02-05") + "final";
+    load(sites.file(header, row + "preliminary", later), "--replace").succeeded();
+    assertThat(load(sites.file(header, row + "final", later), "--replace").expect(2).err())
+        .contains(wrong.id());
+  }
+
+  @Test
+  void aCorrectedStayEnds() throws IOException {
+    load(openStay()).succeeded();
+    Event stay = only("ADT:stay");
+    sites.write(
+        "a", Hospitals.corrected(stay, time("2024-01-27"), Double.NaN).with(stay.details()));
+    load(endedStay()).succeeded();
+    assertThat(only("ADT:stay").localDate()).isEqualTo(time("2024-01-27"));
+    assertThat(only("ADT:stay").atEnd().map(Event::localDate)).contains(time("2024-02-03"));
+  }
+
+  @Test
+  void aRetractedStayGainsNoDischarge() throws IOException {
+    load(openStay()).succeeded();
+    sites.events().stream()
+        .filter(event -> event.patient().equals(who))
+        .forEach(event -> sites.write("a", retraction(event)));
+    load(endedStay()).succeeded();
+    load(endedStay(), "--replace").succeeded();
+    assertThat(with("ADT:discharge")).isEmpty();
+  }
+
+  @Test
+  void aRetractedPanelStopsAtANewComponent() throws IOException {
+    load(panel(1, "8462-4", 80)).succeeded();
+    retract("LOINC:85354-9");
+    retract("LOINC:8462-4");
+    Path grown = panel(2, "8480-6", 190, "8462-4", 80);
+    assertThat(load(grown).expect(2).err()).contains("LOINC:8480-6");
+    load(grown, "--yes").succeeded();
+    load(grown).succeeded();
+    assertThat(values("LOINC:8480-6")).containsExactly(190.0);
+  }
+
+  @Test
+  void aCorrectedValueFollowsItsRowToAnotherVisitAndOutranksEveryValue() throws IOException {
+    load(resultInVisit(1, "e1", 61)).succeeded();
+    correctValue(only(POTASSIUM), 6.1);
+    load(resultInVisit(2, "e2", 6.1)).succeeded();
+    load(resultInVisit(3, "e3", 61)).succeeded();
+    assertThat(only(POTASSIUM).details().visit()).isEqualTo("e3");
+    assertThat(values(POTASSIUM)).containsExactly(6.1);
+  }
+
+  @Test
+  void aMergeStopsAtTheCorrectedBirthThatItWouldLeaveBehind() throws IOException {
+    load(fhir(Fhir.patient(who, 1, ""), Fhir.patient(who + "b", 1, ""))).succeeded();
+    Event birth = only("PERSON:birth");
+    sites.write("a", Hospitals.corrected(birth, time("1951-04-09"), Double.NaN));
+    Path merge = fhir(Fhir.patient(who, 2, Fhir.mergedInto(who + "b")));
+    assertThat(load(merge).expect(2).err()).contains(birth.id());
+    retract("PERSON:birth");
+    load(merge).succeeded();
+  }
+
+  @Test
+  void anUnloadedServersRetractionSparesAnotherServersResource() throws IOException {
+    load(fhir(Fhir.potassium("1", 1, who, 41))).succeeded();
+    retract(POTASSIUM);
+    sites.run("unload", "--site", "a", "--source", who).succeeded();
+    for (int version = 1; version <= 2; version++) {
+      load(fhir(Fhir.observation("1", version, "stranger", "2025-03-06", Fhir.result("4548-4", 9))))
+          .succeeded();
+      assertThat(sites.with("LOINC:4548-4")).containsExactly("stranger 9.0");
+    }
+  }
+
+  @Test
+  void aDeltaKeepsWhatAFileHasAddedToItsSource() throws IOException {
+    load(omop("1,2024-01-05,4")).succeeded();
+    String added = "added-by-hand," + who + "," + POTASSIUM + ",2024-01-20,5,table=measurement";
+    load(sites.file("id,patient,code,time,value,tags", added)).succeeded();
+    load(omop("2,2024-02-05,6"), "--add").succeeded();
+    assertThat(values(POTASSIUM)).containsExactly(4.0, 5.0, 6.0);
+  }
+
+  @Test
+  void aSiteWithNoneOfARecordsEventsHearsThatItsMergeIsUndone() throws IOException {
+    String other = Fhir.patient(who + "b", 1, "");
+    List<String> whole = new ArrayList<>(List.of(Fhir.patient(who, 1, ""), other));
+    List<String> merge = new ArrayList<>(List.of(Fhir.patient(who, 2, Fhir.mergedInto(who + "b"))));
+    for (int result = 0; result < 16; result++) {
+      whole.add(Fhir.potassium("o" + result, 1, who, 40 + result));
+      merge.add(Fhir.deletion("Observation/o" + result));
+    }
+    sites.run("load", "--deal", "--source", who, fhir(whole.toArray(String[]::new))).succeeded();
+    String site = sites.events("a").contains(only("PERSON:birth")) ? "b" : "a";
+    Event wrong =
+        with(POTASSIUM).stream().filter(sites.events(site)::contains).findAny().orElseThrow();
+    sites.write(site, Hospitals.corrected(wrong, wrong.time(), 4.1));
+    sites.run("load", "--deal", "--source", who, fhir(merge.toArray(String[]::new))).succeeded();
+    Path parted = fhir(Fhir.patient(who, 3, ""), other);
+    sites.run("load", "--deal", "--source", who, parted, "--replace", "--yes").succeeded();
+    assertThat(values(POTASSIUM)).containsExactly(4.1);
+  }
+
+  @Test
+  @KnownBug("results of the record that was merged away")
+  void aCorrectionFromBeforeAMergeDoesNotUndoIt() throws IOException {
+    load(fhir(Fhir.patient(who, 1, ""), Fhir.potassium(who, 1, who, 41))).succeeded();
+    Event wrong = only(POTASSIUM);
+    load(fhir(Fhir.patient(who, 2, Fhir.mergedInto(who + "b")))).succeeded();
+    var _ = catchThrowable(() -> correctValue(wrong, 4.1));
+    assertThat(with(POTASSIUM)).as("results of the record that was merged away").isEmpty();
+  }
+
+  @Test
+  @KnownBug("the id of the death")
+  void anIdDoesNotPassToAnotherEventAcrossAnUnload() throws IOException {
+    load(fhir(Fhir.patient(who, 1, ""))).succeeded();
+    Event birth = only("PERSON:birth");
+    sites.run("unload", "--site", "a", "--source", who).succeeded();
+    load(fhir(Fhir.patient(who, 2, ",'deceasedDateTime':'2024-03-02'"))).succeeded();
+    assertThat(only("PERSON:death").id()).as("the id of the death").isNotEqualTo(birth.id());
+  }
+
+  @Test
+  @KnownBug("the retracted result")
+  void aRetractedRowOfAnEventFileDoesNotReturnWithAnotherIdOfItsOwn() throws IOException {
+    String header = "id,patient,code,time,value";
+    String row = "," + who + "," + POTASSIUM + ",2024-01-05,41";
+    load(sites.file(header, "row-1" + row), "--replace").succeeded();
+    retract(POTASSIUM);
+    load(sites.file(header, "row-2" + row), "--replace");
+    assertThat(with(POTASSIUM)).as("the retracted result").isEmpty();
+  }
+
+  private Event retract(String code) {
+    Event event = only(code);
+    sites.write("a", retraction(event));
+    return event;
+  }
+
+  private static void correctValue(Event event, double value) {
+    sites.write("a", Hospitals.corrected(event, event.time(), value).with(event.details()));
+  }
+
+  private Path openStay() throws IOException {
+    return fhir(
+        Fhir.stay(who, 1, who, "2024-01-28", "")
+            .replace(",'end':''", "")
+            .replace("finished", "in-progress"));
+  }
+
+  private Path endedStay() throws IOException {
+    return fhir(Fhir.stay(who, 2, who, "2024-01-28", "2024-02-03"));
+  }
+
+  private Path resultInVisit(int version, String visit, double value) throws IOException {
+    String more = Fhir.result("2823-3", value) + ",'encounter':{'reference':'Encounter/%s'}";
+    return fhir(Fhir.observation(who, version, who, "2024-01-05", more.formatted(visit)));
+  }
+
+  private Run loadInstead(Path input) {
+    return sites.load("--source", who + "-new", "--instead-of", who, input);
   }
 
   private Run load(Object... arguments) {

@@ -64,6 +64,27 @@ final class LoadAfterUnloadTest {
   }
 
   @Test
+  void aLaterTableStopsAtAnErasedRetractionToo() throws IOException {
+    sites.load(sites.omop("1,p1,7", "2,p2,5")).succeeded();
+    Event wrong = sites.only("p1", POTASSIUM);
+    sites.write("a", retraction(wrong));
+    unload("omop");
+    erase();
+
+    Path people =
+        sites.folder(
+            "concept.csv",
+            "concept_id,vocabulary_id,concept_code\n8507,Gender,M\n",
+            "person.csv",
+            "person_id,gender_concept_id,year_of_birth\np1,8507,1960\n");
+    sites.load(people, "--replace", "--yes").succeeded();
+    Path results = sites.omop("11,p1,7", "12,p2,5");
+    assertThat(sites.load(results, "--replace").expect(2).err()).contains(wrong.id());
+    sites.load(results, "--replace", "--yes").succeeded();
+    sites.load(sites.omop("13,p3,4"), "--add").succeeded();
+  }
+
+  @Test
   void aRowThatOnlyLeavesStopsNothing() throws IOException {
     sites.load(sites.omop("1,p1,7", "2,p2,5")).succeeded();
     sites.write("a", retraction(sites.only("p1", POTASSIUM)));

@@ -172,6 +172,13 @@ public final class Intake {
   /** Passes on all that one patient's rows gave. Any thread may call it. */
   void pass(List<Outcome> outcomes) throws IOException {
     terms.corrections().keepAtTheirSites(outcomes);
+    if (kept.sendsAll() && terms.corrections().maySpanSites() && !outcomes.isEmpty()) {
+      Entry row = outcomes.getFirst().entry();
+      if (row.version != null && !row.patient.isEmpty()) {
+        // A site with none of a record's events may have a correction that followed its merge.
+        outlets.list(ListedPatient.asEvent(row.patient));
+      }
+    }
     outlets.write(outcomes);
   }
 

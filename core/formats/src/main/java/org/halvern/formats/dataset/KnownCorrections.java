@@ -50,6 +50,11 @@ public final class KnownCorrections {
     return sites.isEmpty();
   }
 
+  /** Whether there are any, and the load is dealt. */
+  boolean maySpanSites() {
+    return sites.size() > 1;
+  }
+
   /** Likewise one of {@link RowIds#namesIn} an id. */
   public boolean hasName(String name) {
     return RowIds.ofFirstRelease(name).isEmpty() ? mayConcern(name) : hasFormer(name);
@@ -72,7 +77,7 @@ public final class KnownCorrections {
    * there, and the rest of its visit with it.
    */
   void keepAtTheirSites(List<Outcome> ofPatient) {
-    if (sites.size() < 2) {
+    if (!maySpanSites()) {
       return;
     }
     var rowSites = new IdentityHashMap<Entry, Integer>();

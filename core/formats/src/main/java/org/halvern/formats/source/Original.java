@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.dataset.CodeSystems;
@@ -26,6 +27,8 @@ import org.halvern.model.Event;
  * @param hasLeft whether its row has left the extract
  * @param mark see {@link DerivedTags#markOfOldExport}; empty if the row was since read under
  *     another id
+ * @param fields digests that tell which of them a correction has changed; empty before release 0.5
+ * @param isWatched whether its row has left, and no load has yet stopped at one of its date
  */
 public record Original(
     String id,
@@ -37,11 +40,15 @@ public record Original(
     String content,
     String record,
     boolean hasLeft,
-    String mark)
+    String mark,
+    String fields,
+    boolean isWatched)
     implements ControlRow {
   private static final String TAG = "original";
 
   private static final String MARK_TAG = "mark";
+  private static final String FIELDS_TAG = "fields";
+  private static final String WATCHED_TAG = "watched";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
   private static final String OF_VISITS = "ADT:";
@@ -62,7 +69,9 @@ public record Original(
         contentOf(event),
         Records.of(event),
         false,
-        id.equals(event.id()) ? DerivedTags.markOfOldExport(event) : "");
+        id.equals(event.id()) ? DerivedTags.markOfOldExport(event) : "",
+        "",
+        false);
   }
 
   /** Whether a higher revision of this stored row corrects a data set's event. */
@@ -72,6 +81,17 @@ public record Original(
         && !stored.details().source().isEmpty()
         && stored.details().tags().containsKey(Declared.TABLE_TAG)
         && CorrectedIds.mayBeOfDataSet(stored.id());
+  }
+
+  /** Whether it is a named event file's, whose id follows from its content as a table's does. */
+  public static boolean isOfExtract(Event stored) {
+    String source = stored.details().source();
+    return stored.revision() == 1
+        && !stored.deleted()
+        && StoredIds.isOfFirstRelease(stored.id())
+        && !source.isEmpty()
+        && SourceNames.shown(source).equals(source)
+        && !SourceNames.isOfUnnamedFile(source);
   }
 
   public static String rowIdOf(String correctedId) {
@@ -105,7 +125,9 @@ public record Original(
             words.get(3),
             words.get(4),
             Boolean.parseBoolean(words.get(5)),
-            row.details().tags().getOrDefault(MARK_TAG, "")));
+            row.details().tags().getOrDefault(MARK_TAG, ""),
+            row.details().tags().getOrDefault(FIELDS_TAG, ""),
+            row.details().tags().containsKey(WATCHED_TAG)));
   }
 
   public static String patientOf(Event event) {
@@ -159,16 +181,70 @@ public record Original(
 
   public Original ofRecord(String newRecord) {
     return new Original(
-        id, source, table, patient, code, aliases, content, newRecord, hasLeft, mark);
+        id, source, table, patient, code, aliases, content, newRecord, hasLeft, mark, fields,
+        isWatched);
   }
 
-  public Original asLeft() {
-    return new Original(id, source, table, patient, code, aliases, content, record, true, mark);
+  public Original asLeft(boolean staysWatched) {
+    return new Original(
+        id,
+        source,
+        table,
+        patient,
+        code,
+        aliases,
+        content,
+        record,
+        true,
+        mark,
+        fields,
+        staysWatched);
+  }
+
+  public Original withFields(String digests) {
+    return new Original(
+        id, source, table, patient, code, aliases, content, record, hasLeft, mark, digests,
+        isWatched);
+  }
+
+  public Original codedAs(Event event) {
+    return new Original(
+        id,
+        source,
+        table,
+        patient,
+        codeOf(event),
+        aliasesOf(event),
+        contentOf(event),
+        record,
+        hasLeft,
+        mark,
+        fields,
+        isWatched);
+  }
+
+  /** A stored row as release 0.4 reads it. */
+  public static Event withoutNewerTags(Event row) {
+    var tags = new TreeMap<>(row.details().tags());
+    tags.remove(FIELDS_TAG);
+    tags.remove(WATCHED_TAG);
+    return row.with(row.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
   }
 
   public Original ofPatientOf(Event moved) {
     return new Original(
-        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft, mark);
+        id,
+        source,
+        table,
+        patientOf(moved),
+        code,
+        aliases,
+        content,
+        record,
+        hasLeft,
+        mark,
+        fields,
+        isWatched);
   }
 
   /**
@@ -193,6 +269,12 @@ public record Original(
             Boolean.toString(hasLeft)));
     if (!mark.isEmpty()) {
       tags.put(MARK_TAG, mark);
+    }
+    if (!fields.isEmpty()) {
+      tags.put(FIELDS_TAG, fields);
+    }
+    if (isWatched) {
+      tags.put(WATCHED_TAG, Tags.YES);
     }
     if (!table.isEmpty()) {
       tags.put(Declared.TABLE_TAG, table);

@@ -2,12 +2,15 @@ package org.halvern.formats.source;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
-/** An id that an earlier load or release gave a data set's event, which now has another. */
+/**
+ * An id that an earlier load or release gave a data set's event, which has another now, or is gone.
+ */
 public record SupersededId(String id) implements ControlRow {
   /** For an id that follows from its event's content, or that no event can have again. */
   public static final String NO_CODE = "-";
@@ -23,6 +26,10 @@ public record SupersededId(String id) implements ControlRow {
   public static Event rowFor(String id, String code, String source) {
     return Event.retraction(rowIdOf(id), 1)
         .with(Details.NONE.withTags(ImmutableSortedMap.of(TAG, code)).withSource(source));
+  }
+
+  public static boolean isIn(Details details) {
+    return details.tags().keySet().equals(Set.of(TAG));
   }
 
   public static String codeIn(Event row) {

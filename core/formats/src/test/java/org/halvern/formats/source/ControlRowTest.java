@@ -15,7 +15,8 @@ final class ControlRowTest {
   @Test
   void eachStoredFormHasItsType() {
     assertThat(ControlRow.in(row(ID + "!", 1, "original", "p c aliasOne v r true")))
-        .contains(new Original(ID, "", "", "p", "c", List.of("aliasOne"), "v", "r", true, ""));
+        .contains(
+            new Original(ID, "", "", "p", "c", List.of("aliasOne"), "v", "r", true, "", "", false));
     assertThat(ControlRow.in(row(ID + "!!", 5, "after", "3")))
         .contains(new SkippedRevisions(ID, 3, 5));
     assertThat(ControlRow.in(row("e!0123456789abcdef", 2, "holds", "yes")))

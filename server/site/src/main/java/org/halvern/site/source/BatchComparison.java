@@ -14,6 +14,7 @@ import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.site.state.RowField;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -30,7 +31,7 @@ final class BatchComparison {
    * @param kept the source's rows that the load has too
    * @param overtaken the source's rows that go unless they are kept, even with no replace
    * @param retold rows that go, whose events the load stores again
-   * @param claimed the rows of resources whose ids events of the load have taken
+   * @param claimed the rows whose ids the load has given to its events, or told of as superseded
    * @param mayHaveGaps whether an unloaded correction may have left a gap in a resource's ids
    * @param legacy null unless the load takes its place
    */
@@ -46,7 +47,7 @@ final class BatchComparison {
       NewestRows.Marks claimed,
       StoredCorrections corrections,
       boolean mayHaveGaps,
-      ChangedRows changedRows,
+      CorrectionJudge judge,
       MergedCorrections merged,
       @Nullable LegacyRows legacy) {
     static Shared of(
@@ -68,13 +69,15 @@ final class BatchComparison {
           stored.new Marks(),
           corrections,
           request.followsRemoval(),
-          new ChangedRows(request, stored, corrections),
+          new CorrectionJudge(request, stored, corrections),
           new MergedCorrections(request, stored, corrections),
           legacy);
     }
 
     long heapBytes() {
-      return merged.heapBytes() + Held.inEntries(request.order().successors().size());
+      return merged.heapBytes()
+          + judge.heapBytes()
+          + Held.inEntries(request.order().successors().size());
     }
   }
 
@@ -136,6 +139,7 @@ final class BatchComparison {
 
   private void takeOfFile(Event sent) {
     findings.events++;
+    shared.judge.noteInFile(sent.id());
     SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
     if (sent.revision() > 1 && CorrectedIds.mayBeOfDataSet(sent.id())) {
       finder.find(sent.id()).map(Row::event).ifPresent(this::noteCorrected);
@@ -146,9 +150,9 @@ final class BatchComparison {
   private void noteCorrected(Event old) {
     if (StoredIds.isLegacy(old)) {
       findings.corrected.add(SourceNames.LEGACY);
-    } else if (Original.isDue(old)) {
+    } else if (Original.isDue(old) || (Original.isOfExtract(old) && !request.replaces())) {
       findings.corrected.add(old.details().source());
-      shared.corrections.note(Original.of(old.id(), old));
+      shared.corrections.note(RowField.originalOf(old));
     }
   }
 
@@ -179,18 +183,19 @@ final class BatchComparison {
           .ifPresent(old -> hold(Hold.of(event), old));
     }
     if (found.isEmpty()) {
-      addNew(event, isOnlyKept);
+      add(request.holdsRows() ? asCorrection(event) : event);
     } else if (!isOwn(found.get())) {
       compareByRevision(event, found.get().event());
     } else if (found.get().event().equals(event)) {
       keep(found.get());
-      shared.changedRows.noteStored(found.get());
+      shared.judge.noteStored(found.get());
     } else if (request.replaces()) {
 
       shared.overtaken.add(found.get());
+      shared.claimed.add(found.get());
       add(event);
       if (!found.get().event().code().equals(event.code())) {
-        shared.changedRows.noteNew(event, isOnlyKept);
+        shared.judge.noteNew(event, isOnlyKept);
       }
     } else {
       compareByRevision(event, found.get().event());
@@ -198,8 +203,13 @@ final class BatchComparison {
   }
 
   private void addNew(Event event, boolean isOnlyKept) {
-    add(request.holdsRows() ? asCorrection(event) : event);
-    shared.changedRows.noteNew(event, isOnlyKept);
+    if (request.addsToDataSet()) {
+      // The data set's next load would take it for a row that has gone.
+      add(besideTheRows(event));
+    } else {
+      add(request.holdsRows() ? asCorrection(event) : event);
+    }
+    shared.judge.noteNew(event, isOnlyKept);
   }
 
   private void compareByRevision(Event event, Event stored) {
@@ -259,9 +269,11 @@ final class BatchComparison {
         (event.revision() > 1 || event.deleted())
             && !request.name().isEmpty()
             && !request.replaces();
-    return isCorrection
-        ? event.with(event.details().withSource(SourceNames.correctionsOf(request.name())))
-        : event;
+    return isCorrection ? besideTheRows(event) : event;
+  }
+
+  private Event besideTheRows(Event event) {
+    return event.with(event.details().withSource(SourceNames.correctionsOf(request.name())));
   }
 
   /** The load leaves an event out because of this row. */

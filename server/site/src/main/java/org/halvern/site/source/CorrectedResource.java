@@ -37,6 +37,13 @@ final class CorrectedResource {
   private static final String VISIT_KINDS = "ADT:";
 
   record Slot(int ordinal, Event correction, @Nullable Original original) {
+    /** What its row was, or else what it says itself. */
+    Optional<Original> known() {
+      return original != null || correction.deleted()
+          ? Optional.ofNullable(original)
+          : Optional.of(Original.of(correction.id(), correction));
+    }
+
     /** Null for a retraction that release 0.2 stored. */
     @Nullable String code() {
       return original != null
@@ -108,28 +115,58 @@ final class CorrectedResource {
 
   /** For an earlier name of the source, which may have been another server's with the same ids. */
   void passOverStrangers(LoadRequest request) {
-    slots.removeIf(
-        slot -> {
-          if (slot.original == null && slot.correction.deleted()) {
-            return false;
-          }
-          Original known =
-              slot.original == null
-                  ? Original.of(slot.correction.id(), slot.correction)
-                  : slot.original;
-          String patient = request.patient(events.getFirst().patient());
-          String record = Records.of(events.getFirst());
-          return !known.isOf(patient)
-              // A merge of its patient may have been undone since, or have gone to another.
-              && !known
-                  .record()
-                  .equals(record.isEmpty() ? Records.digest(events.getFirst().patient()) : record)
-              && events.stream().noneMatch(known::saysTheSameAs)
-              && request.order().successors().keySet().stream()
-                  .map(request::patient)
-                  .noneMatch(
-                      merged -> patient.equals(request.successorOf(merged)) && known.isOf(merged));
-        });
+    slots.removeIf(slot -> slot.known().filter(row -> isStranger(request, row)).isPresent());
+  }
+
+  /**
+   * Likewise for the corrections from before the source was unloaded.
+   *
+   * @param isNew whether the source lacks the resource; if it has it, the user has answered
+   */
+  void passOverStrangersOfUnloaded(LoadRequest request, NewestRows.Finder finder, boolean isNew) {
+    for (Slot slot : List.copyOf(slots)) {
+      if (slot.original != null && !slot.original.hasLeft()) {
+        continue;
+      }
+      String id = slot.correction.id();
+      Optional<Original> sure =
+          Optional.ofNullable(slot.original)
+              .or(() -> finder.findFirstRevision(id).map(row -> Original.of(id, row)));
+      Original known = sure.or(slot::known).orElse(null);
+      if (known == null ? !isNew : isStranger(request, known)) {
+        slots.remove(slot);
+        // The correction itself may have changed the patient.
+        if (isNew
+            && sure.isEmpty()
+            && events.stream().anyMatch(event -> event.code().equals(slot.correction.code()))) {
+          request.stop(
+              ("at site %s, the event %s was corrected before its source was unloaded, and this"
+                      + " export has a %s of that id and code for another patient. Give --yes to"
+                      + " save it beside the correction, and retract it if it is the same")
+                  .formatted(request.site(), id, Differences.tableOf(events.getFirst())));
+        }
+      } else if (known == null && !slot.correction.isErased()) {
+        request.stop(
+            ("at site %s, the event %s was retracted before its source was unloaded and erased,"
+                    + " and this export has a %s of that id. If it is the same server, give --yes to"
+                    + " keep the retraction; if it is another, give it its own --source")
+                .formatted(request.site(), id, Differences.tableOf(events.getFirst())));
+      }
+    }
+  }
+
+  private boolean isStranger(LoadRequest request, Original known) {
+    String patient = request.patient(events.getFirst().patient());
+    String record = Records.of(events.getFirst());
+    return !known.isOf(patient)
+        // A merge of its patient may have been undone since, or have gone to another.
+        && !known
+            .record()
+            .equals(record.isEmpty() ? Records.digest(events.getFirst().patient()) : record)
+        && events.stream().noneMatch(known::saysTheSameAs)
+        && request.order().successors().keySet().stream()
+            .map(request::patient)
+            .noneMatch(merged -> patient.equals(request.successorOf(merged)) && known.isOf(merged));
   }
 
   /**

@@ -18,6 +18,7 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.formats.source.SupersededNotice;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -76,9 +77,9 @@ final class DataSetEvents {
     Ids ids = idsOf(sent);
     findings.events++;
     notePatient(sent.patient());
-    if (shared.changedRows().hasUnknown()
+    if (shared.judge().hasUnknown()
         && corrections.idsOf(sent.id()).allMatch(id -> batch.finder.find(id).isEmpty())) {
-      shared.changedRows().noteNewRow(place, batch.asStored(sent, ids.stored()));
+      shared.judge().noteNewRow(place, batch.asStored(sent, ids.stored()));
     }
     if (corrections.isEmpty() && ids.resource().isEmpty()) {
       take(sent, ids, null);
@@ -181,8 +182,13 @@ final class DataSetEvents {
         corrections
             .presumedName(naming)
             .ifPresent(old -> matcher.passOverUnknown(request, old, stored.isEmpty()));
-      } else if (request.holdsRows()) {
-        matcher.passOver(live);
+      } else {
+        if (request.source().getEmptiedAt() > 0 && live.size() == stored.size()) {
+          matcher.passOverStrangersOfUnloaded(request, batch.finder, stored.isEmpty());
+        }
+        if (request.holdsRows()) {
+          matcher.passOver(live);
+        }
       }
       for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
         if (wasNeverStored(naming.of(sent.get(ordinal).id()))) {
@@ -193,8 +199,34 @@ final class DataSetEvents {
       matcher.passOverOtherDeath(request, live);
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
+    // A person outlives the retraction of all that was said of them.
+    boolean isRetracted =
+        live.isEmpty()
+            && request.holdsRows()
+            && !request.replacesEarlierRelease()
+            && !Differences.tableOf(sent.getFirst()).equals("Patient")
+            && !corrected.isEmpty()
+            && corrected.values().stream().allMatch(one -> one.deleted() && !one.isErased());
+    boolean isVisitRetracted =
+        isRetracted
+            && corrected.containsKey(0)
+            && Differences.tableOf(sent.getFirst()).equals("Encounter");
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
       Event event = sent.get(ordinal);
+      if (isRetracted
+          && !corrected.containsKey(ordinal)
+          && moved.correctionOf(event).isEmpty()
+          && resources.isOfNewCode(event, shared.ids().of(event.id()))) {
+        Event retraction = corrected.values().iterator().next();
+        // What another Encounter gave before is not this one's alone.
+        if (isVisitRetracted && MovedJoints.formerIdsOf(event).isEmpty()) {
+          corrected.put(ordinal, retraction);
+        } else {
+          shared
+              .judge()
+              .noteGained(resources.placeAnew(shared.ids().of(event.id())).stored(), retraction);
+        }
+      }
       takeOfResource(
           event, Optional.ofNullable(corrected.get(ordinal)).or(() -> moved.correctionOf(event)));
     }
@@ -286,7 +318,7 @@ final class DataSetEvents {
       }
       return;
     } else if (RowIds.isOnlyKept(sent.id())) {
-      shared.changedRows().noteOnlyKept(correction.id());
+      shared.judge().noteOnlyKept(correction.id());
     }
     leaveOut(event, ids, correction);
     rereadSearch.noteLeftOut(sent, withEnd(event, correctedEndOf(event, ids)), ids, correction);
@@ -308,6 +340,7 @@ final class DataSetEvents {
       return;
     }
     Original original = corrections.noteMet(batch.finder, correction, event);
+    shared.judge().noteLeftOut(correction, event);
     // Under a superseded id, its notice has the mark.
     String mark = correction.id().equals(event.id()) ? original.mark() : "";
     if (request.isOwn(original)) {
@@ -324,25 +357,28 @@ final class DataSetEvents {
     Ids ids = idsOf(told.sent());
     Event notice = batch.asStored(told.sent(), ids.stored());
     Optional<Event> correction = corrections.find(batch.finder, notice.id());
-    Event row = SupersededNotice.rowFor(notice);
+    Event row = SupersededId.rowFor(notice.id(), SupersededId.NO_CODE, request.name());
     boolean isKnown = batch.findOwnId(row.id()).isPresent();
     // A resource's notice names a place, whose id may have stayed with its event.
     boolean isOfRow = ids.resource().isEmpty();
     Optional<Row> superseded =
         batch.findOwnId(notice.id()).filter(stored -> isOfRow && batch.isOwn(stored));
     superseded.ifPresent(shared.overtaken()::add);
+    superseded.ifPresent(shared.claimed()::add);
     findings.changesIds |= superseded.isPresent();
     if (superseded.isPresent() || correction.isPresent() || (isOfRow && isKnown)) {
       batch.compare(row);
     }
     // The ids of an earlier release always travel with their successors. Others do only if the
     // command knew of the correction, so their notice proves nothing.
-    if (isKnown
-        || !request.followsKeptRowsOf(Differences.tableOf(notice))
-        || (correction.isPresent()
-            && StoredCorrections.storedOriginal(batch.finder, notice.id()).isEmpty())) {
-      correction.ifPresent(found -> corrections.noteMet(found.id()));
-    }
+    correction
+        .filter(
+            found ->
+                !request.followsKeptRowsOf(Differences.tableOf(notice))
+                    || StoredCorrections.storedOriginal(batch.finder, found.id())
+                        .map(original -> isKnown && original.fields().isEmpty())
+                        .orElse(true))
+        .ifPresent(found -> corrections.noteMet(found.id()));
     correction.ifPresent(found -> dropStaleTags(found, told.mark()));
   }
 

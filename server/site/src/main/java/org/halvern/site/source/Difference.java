@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -90,7 +91,7 @@ public final class Difference implements Closeable {
   private List<String> unkeptTables = List.of();
   private List<LeftRow> leftRows = List.of();
   private BitSet candidates = new BitSet();
-  private long storedBytes;
+  private LongSupplier storedBytes = () -> 0;
   private long visitBytes;
 
   private long addedCount;
@@ -129,17 +130,19 @@ public final class Difference implements Closeable {
       KeptTables.requireFollows(request, stored);
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
       gone = stored.new Marks();
-      storedBytes = shared.heapBytes();
+      storedBytes = shared::heapBytes;
       charge();
       try (var visits = new VisitNumbers(shared, folder, this::holdVisits)) {
         compare(visits.keptApartIn(load), shared, progress);
         visitRemarks = visits.remarks();
         removeWhatGoes(shared);
-        findings.changesIds |= Traces.leave(shared, gone, this::add);
-        leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
-        candidates = shared.changedRows().candidates();
+        var traces = new Traces(shared, this::add);
+        traces.dropIfTooMany(findings.events, row -> remove(row, shared));
+        findings.changesIds |= traces.leaveFor(gone);
         shared.merged().follow(stored);
         visits.followWithMovedCorrections();
+        leftRows = shared.judge().judge(findings.replaced, this::add);
+        candidates = shared.judge().candidates();
       }
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {
@@ -227,7 +230,7 @@ public final class Difference implements Closeable {
     return leftRows;
   }
 
-  /** See {@link ChangedRows#candidates}. */
+  /** See {@link CorrectionJudge#candidates}. */
   public BitSet candidates() {
     return candidates;
   }
@@ -360,7 +363,8 @@ public final class Difference implements Closeable {
   }
 
   private void charge() {
-    holds.accept(storedBytes + visitBytes + findings.heapBytes() + request.stops().heapBytes());
+    holds.accept(
+        storedBytes.getAsLong() + visitBytes + findings.heapBytes() + request.stops().heapBytes());
   }
 
   /** Passes on the source's rows that the load has neither kept nor overtaken. */
@@ -382,7 +386,7 @@ public final class Difference implements Closeable {
   private Predicate<Details> inTables() {
     Set<String> tables = Set.copyOf(request.order().tables());
     return request.coversEveryTable()
-        ? _ -> true
+        ? details -> !(request.isDataSet() && SupersededId.isIn(details))
         : details -> tables.contains(Differences.tableOf(details));
   }
 

@@ -296,6 +296,11 @@ public final class LoadRequest {
     return order.mode() == Mode.REPLACE || isDataSet();
   }
 
+  /** Whether it is of event files that add to a data set's source. */
+  boolean addsToDataSet() {
+    return !replaces() && source().getKeptChange() != 0;
+  }
+
   boolean isOfSomePatients() {
     return order.kept().scope() == KeptRows.Scope.PATIENTS;
   }

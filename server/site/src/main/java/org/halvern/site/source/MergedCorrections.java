@@ -59,11 +59,14 @@ final class MergedCorrections {
   }
 
   /** The record that lives on has a birth and a sex of its own. */
+  static boolean staysWithItsRecord(Event correction) {
+    return correction.code().startsWith(OF_THE_PERSON) && !correction.code().equals(Codes.DEATH);
+  }
+
   private void consider(Event correction, NewestRows.Finder finder) {
     if (correction.deleted()
         || request.withdrawals().erases(correction.patient())
-        || (correction.code().startsWith(OF_THE_PERSON)
-            && !correction.code().equals(Codes.DEATH))) {
+        || staysWithItsRecord(correction)) {
       return;
     }
     Optional<Original> known = StoredCorrections.storedOriginal(finder, correction.id());

@@ -59,7 +59,7 @@ public final class StoredCorrections {
 
   StoredCorrections(LoadRequest request, NewestRows stored) {
     this.request = request;
-    keys = request.isDataSet() ? keysIn(stored, waiting::add) : CorrectedIds.NONE;
+    keys = request.name().isEmpty() ? CorrectedIds.NONE : keysIn(stored, waiting::add);
     if (!keys.isEmpty() && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       stored.scanCorrections(
           id -> id.endsWith(StoredIds.DISPLACED),
@@ -75,7 +75,7 @@ public final class StoredCorrections {
       StoredIds naming = namings.get(i);
       request.lineage().rivalOf(names.get(i)).ifPresent(rival -> rivals.put(naming, rival));
     }
-    if (!waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
+    if (request.isDataSet() && !waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
       throw partWaits();
     }
   }
@@ -162,6 +162,15 @@ public final class StoredCorrections {
     return finder.find(Original.rowIdOf(id)).map(Row::event).flatMap(Original::in);
   }
 
+  /** As the load will leave it, so far. */
+  Optional<Original> originalOf(NewestRows.Finder finder, String id) {
+    return Optional.ofNullable(originals.get(id)).or(() -> storedOriginal(finder, id));
+  }
+
+  void noteLeft(Original original, boolean staysWatched) {
+    note(originals.getOrDefault(original.id(), original).asLeft(staysWatched));
+  }
+
   /** The load has the event that was corrected under this id. */
   void noteMet(String id) {
     met.add(id);
@@ -179,7 +188,7 @@ public final class StoredCorrections {
       }
       return current;
     }
-    Original original = Original.of(id, event);
+    Original original = Original.of(id, event).withFields(stored == null ? "" : stored.fields());
     // Several events may stand for one of release 0.1, whose id says what it was.
     if (RowIds.ofFirstRelease(id).isEmpty() || id.length() <= RowIds.CONTENT_CHARS) {
       // Of several events that fall with one correction, the first is the one that it was.
@@ -224,7 +233,7 @@ public final class StoredCorrections {
   /** Release 0.2 stored corrections under the name of their data set, which may now go. */
   void keepThoseOfTheEmptied(NewestRows stored, Consumer<Event> add) {
     String emptied = request.order().insteadOf();
-    if (!isEmpty() && !emptied.isEmpty()) {
+    if (request.isDataSet() && !isEmpty() && !emptied.isEmpty()) {
       stored.scanCorrections(
           CorrectedIds::mayBeOfDataSet,
           row -> {

@@ -88,6 +88,11 @@ final class StoredResources {
     return ids.storedAs(id);
   }
 
+  /** Whether its resource has no stored event with its code, and has lost none. */
+  boolean isOfNewCode(Event sent, Ids ids) {
+    return namesakesOf(sent, ids).isEmpty();
+  }
+
   private boolean isTaken(String id, String resource) {
     return shared.corrections().find(batch.finder, id).isPresent()
         || usedBy(resource).stream().anyMatch(used -> used.id.equals(id) && !isFree(used));

@@ -2,6 +2,7 @@ package org.halvern.site.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LoadOrder;
@@ -9,6 +10,8 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.SourceRows;
 
 /**
  * Leaves a {@link SupersededId} for each id that a data set's load takes away, so that a correction
@@ -17,31 +20,59 @@ import org.halvern.storage.NewestRows;
 final class Traces {
   private static final int IDS_PER_FINDER = 2048;
 
+  /** A source keeps so many, or as many as it has events. */
+  private static final long ALWAYS_KEPT = 1_000_000;
+
   private final BatchComparison.Shared shared;
+  private final LoadRequest request;
   private final Consumer<Event> add;
   private final List<Event> due = new ArrayList<>();
   private boolean hasAny;
+  private boolean dropsEarlier;
 
-  private Traces(BatchComparison.Shared shared, Consumer<Event> add) {
+  Traces(BatchComparison.Shared shared, Consumer<Event> add) {
     this.shared = shared;
+    this.request = shared.request();
     this.add = add;
   }
 
-  /** Returns whether any id is taken away. */
-  static boolean leave(BatchComparison.Shared shared, NewestRows.Marks gone, Consumer<Event> add) {
-    var traces = new Traces(shared, add);
-    if (shared.request().order().kind() == LoadOrder.Kind.RESOURCES) {
-      gone.forEachNotIn(shared.claimed(), row -> traces.note(row.event()));
-      traces.flush();
+  /** A warehouse that renumbers every extract would otherwise fill the site with them. */
+  void dropIfTooMany(long events, Consumer<Row> remove) {
+    if (request.isDataSet() && !request.isOfSomePatients()) {
+      SourceRows earlier = SourceRows.named(request.name()).retractions().where(SupersededId::isIn);
+      var count = new LongAdder();
+      shared.stored().scan(earlier, shared.kept(), _ -> true, _ -> count.increment());
+      dropsEarlier = count.sum() > Math.max(ALWAYS_KEPT, events);
+      if (dropsEarlier) {
+        shared.stored().scan(earlier, shared.kept(), _ -> true, remove);
+      }
     }
-    return traces.hasAny;
   }
 
-  private void note(Event gone) {
-    if (CorrectedIds.mayBeOfDataSet(gone.id())) {
+  /** Returns whether any id is taken away. */
+  boolean leaveFor(NewestRows.Marks gone) {
+    if (request.isDataSet()) {
+      gone.forEachNotIn(shared.claimed(), this::note);
+      String emptied = request.order().insteadOf();
+      if (!emptied.isEmpty() && !request.replacesLegacy()) {
+        shared.stored().scan(SourceRows.named(emptied), shared.claimed(), _ -> true, this::note);
+      }
+      flush();
+    }
+    return hasAny;
+  }
+
+  private void note(Row row) {
+    Event gone = row.event();
+    if (gone.revision() == 1
+        && CorrectedIds.mayBeOfDataSet(gone.id())
+        && !Differences.tableOf(gone).isEmpty()) {
       hasAny = true;
-      String code = gone.deleted() ? SupersededId.NO_CODE : Original.codeOf(gone);
-      due.add(SupersededId.rowFor(gone.id(), code, shared.request().name()));
+      String code =
+          request.order().kind() == LoadOrder.Kind.RESOURCES && !gone.deleted()
+              ? Original.codeOf(gone)
+              : SupersededId.NO_CODE;
+      due.add(SupersededId.rowFor(gone.id(), code, request.name()));
     }
     if (due.size() == IDS_PER_FINDER) {
       flush();
@@ -50,7 +81,14 @@ final class Traces {
 
   private void flush() {
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
-      due.stream().filter(trace -> finder.find(trace.id()).isEmpty()).forEach(add);
+      due.stream()
+          .filter(
+              trace ->
+                  finder
+                      .find(trace.id())
+                      .filter(old -> !(dropsEarlier && request.owns(old.event())))
+                      .isEmpty())
+          .forEach(add);
     }
     due.clear();
   }

@@ -38,7 +38,9 @@ public final class LateCorrections {
   private final EventStore store;
 
   /** Each row with its correction. */
-  private final Map<Original, Event> listed;
+  private final Map<Original, Event> listed = new HashMap<>();
+
+  private boolean hasWaitingPart;
 
   /**
    * @param mayBeAny false if the source has had no correction since
@@ -47,38 +49,62 @@ public final class LateCorrections {
     this.change = change;
     this.bulk = bulk;
     this.store = store;
-    listed = mayBeAny ? find() : Map.of();
+    if (mayBeAny) {
+      find();
+    }
   }
 
-  private Map<Original, Event> find() {
-    Map<Original, Event> found = new HashMap<>();
+  private void find() {
+    SourceRows originals =
+        SourceRows.named(SourceNames.correctionsOf(change.getSource()))
+            .retractions()
+            .where(Original::isIn);
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       stored.scan(
-          SourceRows.named(SourceNames.correctionsOf(change.getSource()))
-              .retractions()
-              .where(Original::isIn),
+          originals,
           stored.new Marks(),
           _ -> true,
           row ->
-              Original.in(row.event())
-                  .filter(original -> bulk.listsForRemoval(original.id()))
+              ofListed(row)
                   .ifPresent(
                       original ->
                           correctionOf(original.id(), finder)
-                              .ifPresent(correction -> found.put(original, correction))));
+                              .ifPresent(correction -> listed.put(original, correction))));
+      stored.scanWaiting(originals, row -> hasWaitingPart |= ofListed(row).isPresent());
     }
-    return found;
+  }
+
+  private Optional<Original> ofListed(Row row) {
+    return Original.in(row.event()).filter(original -> bulk.listsForRemoval(original.id()));
   }
 
   /**
    * @param isSealed whether the command asks for the {@link #leftRows}, and shows their stops
    */
   boolean bearOnTheLoad(boolean isSealed) {
-    if (listed.isEmpty()) {
+    if (hasWaitingPart && change.getJudgesFields()) {
+      return true;
+    } else if (listed.isEmpty()) {
       return false;
     }
     bulk.registerPatients(store.patients());
+    if (!change.getJudgesFields()) {
+      return boreOnItInRelease04(isSealed);
+    }
+    // The next comparison knows of them, and carries them or stops.
+    return listed.keySet().stream().anyMatch(this::changesInItsResource)
+        || (!isSealed && mayComeAsOtherRows(listed));
+  }
+
+  private boolean changesInItsResource(Original row) {
+    return bulk.liveEvent(row.id(), store.patients())
+        .map(again -> !row.isOf(again.patient()) || !row.fields().equals(RowField.digestsOf(again)))
+        .orElse(change.hasExports());
+  }
+
+  /** Its entries must be applied as they were then. */
+  private boolean boreOnItInRelease04(boolean isSealed) {
     if (change.getJudgesRows()
         && listed.keySet().stream().anyMatch(row -> bulk.has(SupersededId.rowIdOf(row.id())))) {
       return true; // The event gets another id, which the correction would not reach.

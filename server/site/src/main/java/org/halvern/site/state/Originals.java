@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -34,7 +35,10 @@ record Originals(
     List<String> objections) {
   static final Originals NONE = new Originals(List.of(), Set.of(), List.of(), List.of());
 
-  static Originals of(List<Event> write, EventStore store) {
+  /**
+   * @param format that of the write's entry
+   */
+  static Originals of(List<Event> write, EventStore store, int format) {
     // By their places, since a heavy batch fits in the heap only while its events are packed.
     Map<String, Integer> highest = new LinkedHashMap<>();
     BinaryOperator<Integer> higher =
@@ -57,7 +61,7 @@ record Originals(
               finder
                   .find(id)
                   .ifPresentOrElse(
-                      row -> found.note(write.get(place), row.event(), finder),
+                      row -> found.note(write.get(place), row.event(), finder, format),
                       () -> found.noteUnknown(write.get(place), finder)));
     }
     return found;
@@ -68,18 +72,26 @@ record Originals(
         .ifPresent(objections::add);
   }
 
-  private void note(Event sent, Event old, NewestRows.Finder finder) {
+  private void note(Event sent, Event old, NewestRows.Finder finder, int format) {
     if (sent.revision() == 1) {
       return;
     } else if (SkippedRevisions.has(sent, old, id -> finder.find(id).map(Row::event))) {
       conflicts.add(new BatchOutcome.Conflict(old.id(), old.revision()));
     } else if (StoredIds.isLegacy(old)) {
       sources.add(SourceNames.LEGACY);
+    } else if (format > Commands.FIFTH_FORMAT
+        && (Original.isDue(old) || Original.isOfExtract(old))) {
+      sources.add(old.details().source());
+      RowField.originalOf(old).rowAfter(storedOriginal(old, finder)).ifPresent(rows::add);
     } else if (Original.isDue(old)) {
       sources.add(old.details().source());
       Original.of(old.id(), old)
-          .rowAfter(finder.find(Original.rowIdOf(old.id())).map(Row::event))
+          .rowAfter(storedOriginal(old, finder).map(Original::withoutNewerTags))
           .ifPresent(rows::add);
     }
+  }
+
+  private static Optional<Event> storedOriginal(Event old, NewestRows.Finder finder) {
+    return finder.find(Original.rowIdOf(old.id())).map(Row::event);
   }
 }

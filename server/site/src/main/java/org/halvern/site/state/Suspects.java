@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -45,24 +44,41 @@ public final class Suspects {
   }
 
   /**
-   * @param isOfResource whether the row is FHIR's. That keeps its id when it changes, unless it is
-   *     part of a stay and another Encounter comes to give it
+   * @param isOfResource whether the load is FHIR's. A resource may trade a corrected code for
+   *     another beside those that it keeps, so only the event's own code counts
    */
   public static LeftRow leftRow(String site, Original row, Event correction, boolean isOfResource) {
-    // The extract may come to say what the correction does.
     Stream<String> keys =
-        isOfResource
-            ? keyInStay(row).stream()
-            : Stream.concat(
-                LeftRow.keysOf(row).stream(),
-                correction.deleted() ? Stream.of() : LeftRow.keysOf(correction).stream());
+        isOfResource && isCodeOfStay(row.code())
+            ? Stream.of(keyInStay(row))
+            : formsOf(row, correction)
+                .flatMap(form -> isOfResource ? keysOfCode(form) : LeftRow.keysOf(form).stream());
     return new LeftRow(site, row.id(), keys.distinct().toList(), false);
   }
 
+  /** The keys of the events that have its date too. */
+  public static List<String> keysOfDate(Original row, Event correction) {
+    return formsOf(row, correction)
+        .flatMap(form -> form.aliases().stream().limit(1).map(code -> form.patient() + code))
+        .distinct()
+        .toList();
+  }
+
+  /** The extract may come to say what the correction does. */
+  private static Stream<Original> formsOf(Original row, Event correction) {
+    return correction.deleted()
+        ? Stream.of(row)
+        : Stream.of(row, Original.of(row.id(), correction));
+  }
+
+  private static Stream<String> keysOfCode(Original row) {
+    return Stream.of("", row.content()).map(more -> row.patient() + row.code() + more);
+  }
+
   /** A transfer is dated by the Encounter that gives it, so one of another date is another. */
-  private static Optional<String> keyInStay(Original row) {
+  private static String keyInStay(Original row) {
     String date = row.code().equals(Original.digestOf(Codes.ICU_TRANSFER)) ? row.content() : "";
-    return Optional.of(row.patient() + row.code() + date).filter(_ -> isCodeOfStay(row.code()));
+    return row.patient() + row.code() + date;
   }
 
   /** The digests of the patients whose events may be among them. */
@@ -80,7 +96,11 @@ public final class Suspects {
   }
 
   public boolean hasAnyFor(LeftRow row) {
-    return row.keys().stream().anyMatch(newcomers::containsKey);
+    return hasAnyOf(row.keys());
+  }
+
+  public boolean hasAnyOf(List<String> keys) {
+    return keys.stream().anyMatch(newcomers::containsKey);
   }
 
   /** Why the load must stop for those rows, if it must. */
@@ -129,7 +149,7 @@ public final class Suspects {
             site,
             event.code(),
             EventTimes.formatDate(event.localDate()),
-            event.details().tags().get(Declared.TABLE_TAG));
+            event.details().tags().getOrDefault(Declared.TABLE_TAG, "the file"));
   }
 
   private static String listed(List<String> lines) {

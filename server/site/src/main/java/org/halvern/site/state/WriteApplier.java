@@ -191,7 +191,7 @@ final class WriteApplier {
   private Verdict saveWithOriginals(
       long stamp, int format, List<Event> events, Function<List<Event>, Verdict> save) {
     Originals originals =
-        format <= Commands.SECOND_FORMAT ? Originals.NONE : Originals.of(events, store);
+        format <= Commands.SECOND_FORMAT ? Originals.NONE : Originals.of(events, store, format);
     if (!originals.conflicts().isEmpty()) {
       return verdict(originals.conflicts().getFirst());
     } else if (!originals.objections().isEmpty()) {

@@ -267,6 +267,7 @@ public final class BulkLoader {
                   .change()
                   .setId(asked.getId())
                   .setAddedTo(asked.getAddedTo())
+                  .setJudgesFields(log.replica().hasSwitched())
                   .setGeneration(asked.getGeneration())
                   .setComparedAt(appliedPosition());
           try (LoadProgress.Steps steps = progress.begin(asked.getId());

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.halvern.formats.source.SupersededNotice;
+import org.halvern.formats.source.SupersededId;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.Details;
@@ -76,7 +76,7 @@ class SiteStateTest extends AppliedEntries {
   @Test
   void aCorrectionUnderAnIdThatAReloadHasJustDroppedIsRefused() throws IOException {
     Event late = Event.retraction("AAAAAAAAAAAAAA", 2);
-    apply(writes(write(SupersededNotice.rowFor(Event.retraction(late.id(), 1)))));
+    apply(writes(write(SupersededId.rowFor(late.id(), SupersededId.NO_CODE, ""))));
 
     assertThat(apply(writes(write(late))).getFirst().getConflict()).contains("new export");
     assertThat(apply(part("c", late)).getFirst().getConflict()).contains("new export");

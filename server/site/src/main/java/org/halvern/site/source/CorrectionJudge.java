@@ -1,0 +1,465 @@
+package org.halvern.site.source;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.halvern.formats.EventTimes;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.LeftRow;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.SupersededId;
+import org.halvern.model.Event;
+import org.halvern.site.state.RowField;
+import org.halvern.site.state.Sources;
+import org.halvern.site.state.Suspects;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.SourceRows;
+
+/**
+ * Judges every correction in a load's reach, whatever its format and options. One is <i>carried</i>
+ * if the load has left an event out for it, and then it follows what the source has changed.
+ * Otherwise its row has <i>left</i>, and the load stops at any new event that may be that row in
+ * another form. Later loads keep watching for one of its date.
+ */
+final class CorrectionJudge {
+  /**
+   * @param keysOfDate those of the row's keys that are of a code and its date
+   */
+  private record Corrected(Original original, LeftRow row, List<String> keysOfDate) {}
+
+  private final LoadRequest request;
+  private final NewestRows stored;
+  private final StoredCorrections corrections;
+
+  /** The corrected rows that the last extract had, or that are watched for, by their ids. */
+  private final Map<String, Corrected> corrected = new LinkedHashMap<>();
+
+  /** The events that the load leaves out for live corrections, by the ids of those. */
+  private final Map<String, List<Event>> carried = new ConcurrentHashMap<>();
+
+  private final LongAdder carriedBytes = new LongAdder();
+
+  /** By the ids or the {@link #endOf ends} that retracted rows may gain, their retractions. */
+  private final Map<String, String> retractedBefore = new ConcurrentHashMap<>();
+
+  /** The digests of the patients who have a retracted stay. */
+  private final Set<String> withRetractedStay = new HashSet<>();
+
+  /** The new events that may be among those gains. */
+  private final Queue<Event> gains = new ConcurrentLinkedQueue<>();
+
+  /** After an unload, the tables that the source now gets for the first time. */
+  private final Set<String> newTables;
+
+  /** The ids of those whose source is not known: release 0.2 corrected them, or it has gone. */
+  private final Set<String> ofAnySource = new HashSet<>();
+
+  /** The rows that earlier releases corrected, of which they kept no {@link Original}. */
+  private final List<LeftRow> old = new ArrayList<>();
+
+  private final Suspects ofNewEvents;
+  private final Suspects ofNewRows;
+  private final Suspects ofDelta;
+
+  /** By the sites that have saved other loads than this one, the rows that have left them. */
+  private final Map<String, Suspects> ofSitesApart = new HashMap<>();
+
+  private final boolean hasUnknown;
+
+  /** The places in the load of the events that the site has under no id. */
+  private final BitSet newRows = new BitSet();
+
+  /** The ids of the corrected rows that a delta has only from the kept ones. */
+  private final Set<String> onlyKept = ConcurrentHashMap.newKeySet();
+
+  private boolean suspectsNewRows;
+
+  CorrectionJudge(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
+    this.request = request;
+    this.stored = stored;
+    this.corrections = corrections;
+    newTables = findNewTables();
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      if (request.isDataSet() && request.replacesLegacy()) {
+        stored.scanCorrections(
+            id -> id.length() > RowIds.CONTENT_CHARS && !RowIds.ofFirstRelease(id).isEmpty(),
+            row -> traceFirstRelease(row.event(), finder),
+            _ -> {});
+      }
+      if (!corrections.isEmpty()
+          && (request.holdsRows() || request.removesRows() || request.followsRemoval())) {
+        stored.scanCorrections(
+            CorrectedIds::mayBeOfDataSet, row -> consider(row.event(), finder), _ -> {});
+      }
+    }
+    List<LeftRow> elsewhere = request.order().leftElsewhere();
+    List<LeftRow> known =
+        Stream.concat(
+                corrected.values().stream().flatMap(one -> Stream.of(one.row, asKept(one))),
+                elsewhere.stream())
+            .toList();
+    ofNewEvents = suspectsOf(known);
+    ofDelta = suspectsOf(known);
+    for (String site : request.order().kept().apartSince().keySet()) {
+      ofSitesApart.put(
+          site, suspectsOf(elsewhere.stream().filter(row -> row.site().equals(site)).toList()));
+    }
+    ofNewRows =
+        suspectsOf(
+            Stream.concat(old.stream(), elsewhere.stream().filter(LeftRow::isOfEarlierRelease))
+                .toList());
+    hasUnknown = !old.isEmpty() || elsewhere.stream().anyMatch(LeftRow::isOfEarlierRelease);
+  }
+
+  private Suspects suspectsOf(List<LeftRow> rows) {
+    return new Suspects(request.site(), request.withdrawals(), rows);
+  }
+
+  private boolean isOfResources() {
+    return request.order().kind() == LoadOrder.Kind.RESOURCES;
+  }
+
+  private void traceFirstRelease(Event correction, NewestRows.Finder finder) {
+    List<String> keys =
+        Stream.concat(finder.findFirstRevision(correction.id()).stream(), Stream.of(correction))
+            .filter(form -> !form.deleted())
+            .flatMap(form -> LeftRow.keysOf(form).stream())
+            .toList();
+    if (!keys.isEmpty()) {
+      old.add(new LeftRow(request.site(), correction.id(), keys, false));
+    }
+  }
+
+  /** A site's share of a small table may be empty by chance. */
+  private Set<String> findNewTables() {
+    boolean mayContinueReload =
+        !corrections.isEmpty()
+            && request.holdsRows()
+            && request.order().kept().dealtOver() <= 1
+            && !request.mayRefreshOlderRelease()
+            && !request.replacesLegacy()
+            && (request.source().getEmptiedAt() > 0 || request.lineage().hasAbandoned());
+    SourceRows own = SourceRows.named(request.name());
+    return request.order().tables().stream()
+        .filter(
+            table ->
+                mayContinueReload
+                    && !stored.mayHave(own.where(row -> Differences.tableOf(row).equals(table))))
+        .collect(Collectors.toSet());
+  }
+
+  private void consider(Event correction, NewestRows.Finder finder) {
+    String id = correction.id();
+    Original original =
+        StoredCorrections.storedOriginal(finder, id)
+            .or(() -> recall(correction, finder))
+            .filter(request::isOwn)
+            .filter(this::isInReach)
+            .orElse(null);
+    if (original == null) {
+      return;
+    }
+    List<String> keysOfDate = Suspects.keysOfDate(original, correction);
+    LeftRow row =
+        mayHaveLeftBefore(original)
+            ? new LeftRow(request.site(), id, keysOfDate, false)
+            : Suspects.leftRow(request.site(), original, correction, isOfResources());
+    corrected.put(id, new Corrected(original, row, keysOfDate));
+    if (correction.deleted() && original.code().equals(Original.digestOf(Codes.STAY))) {
+      withRetractedStay.add(original.patient());
+    }
+  }
+
+  private boolean isInReach(Original row) {
+    if (row.hasLeft()) {
+      return row.isWatched();
+    } else if (!request.isDataSet()) {
+      return request.removesRows();
+    }
+    return row.table().isEmpty()
+        || request.order().tables().contains(row.table())
+        || !request.holdsRows()
+        || (request.removesRows()
+            && !request.isOfSomePatients()
+            && !Sources.hasUnkeptRows(request.source()));
+  }
+
+  /** Before release 0.5, only the leaving of a table's row or of a part of a stay was noted. */
+  private boolean mayHaveLeftBefore(Original row) {
+    return row.hasLeft()
+        || (row.fields().isEmpty()
+            && request.holdsRows()
+            && (!request.isDataSet() || (isOfResources() && !Suspects.isCodeOfStay(row.code()))));
+  }
+
+  /** For a correction with no stored {@link Original}: an earlier release's, or an unloaded one. */
+  private Optional<Original> recall(Event correction, NewestRows.Finder finder) {
+    String id = correction.id();
+    if (StoredIds.isOfFirstRelease(id)) {
+      return finder
+          .findFirstRevision(id)
+          .filter(Original::isOfExtract)
+          .map(row -> Original.of(id, row));
+    } else if (!request.isDataSet()) {
+      return Optional.empty();
+    }
+    Optional<Original> unloaded = beforeUnload(id, finder);
+    if (unloaded.isPresent() || !(isOfResources() || id.length() == RowIds.CONTENT_CHARS)) {
+      return unloaded;
+    }
+    // Not only a retraction hides its row: a correction may change the patient and the code.
+    if (request.mayReloadUnloaded()
+        || !newTables.isEmpty()
+        || (correction.deleted() && !isOfResources() && request.mayRefreshOlderRelease())) {
+      considerUnknown(id, finder);
+    }
+    if (isOfResources() || correction.deleted()) {
+      return Optional.empty();
+    }
+    ofAnySource.add(id);
+    return Optional.of(Original.of(id, request.asOwn(correction)));
+  }
+
+  /** An unload erases the {@link Original}, and the same rows may come again under any name. */
+  private Optional<Original> beforeUnload(String id, NewestRows.Finder finder) {
+    if (request.mayRefreshOlderRelease()) {
+      return Optional.empty(); // Its rows may be spelled otherwise now.
+    }
+    Optional<Event> row =
+        finder.findFirstRevision(id).filter(Original::isDue).filter(request::isOfEmptiedSource);
+    row.ifPresent(_ -> ofAnySource.add(id));
+    // Another FHIR server may have the same patient's stays.
+    return row.map(
+        first ->
+            isOfResources() && Suspects.isCodeOfStay(Original.codeOf(first))
+                ? Original.of(id, first)
+                : Original.of(id, request.asOwn(first)));
+  }
+
+  /** The row that was retracted stays on disk until a compaction after its last snapshot. */
+  private void considerUnknown(String id, NewestRows.Finder finder) {
+    if (finder.find(SupersededId.rowIdOf(id)).isPresent()) {
+      return; // A load has had its row, which no longer gives that event.
+    }
+    Optional<Event> row = finder.findFirstRevision(id);
+    if (row.isEmpty() || (Original.isDue(row.get()) && request.isOwn(Original.of(id, row.get())))) {
+      // Its code or pseudonym may be spelled otherwise now, so any new row still stops the load.
+      old.add(new LeftRow(request.site(), id, row.map(LeftRow::keysOf).orElse(List.of()), true));
+    }
+  }
+
+  /** Whether it wants to hear of each {@link #noteNewRow new row}. */
+  boolean hasUnknown() {
+    return hasUnknown;
+  }
+
+  /** The site has the event at this place of the load under no id. Any thread may call it. */
+  void noteNewRow(long place, Event event) {
+    if (request.withdrawals().erases(event.patient())
+        || !(newTables.isEmpty() || newTables.contains(Differences.tableOf(event)))) {
+      return;
+    }
+    ofNewRows.noteNew(event);
+    synchronized (newRows) {
+      newRows.set(Math.toIntExact(place));
+    }
+  }
+
+  /** Any thread may call it. */
+  void noteNew(Event event, boolean isOnlyKept) {
+    if (!event.deleted()) {
+      if (retractedBefore.containsKey(event.id())
+          || (event.code().equals(Codes.DISCHARGE)
+              && withRetractedStay.contains(Original.patientOf(event)))) {
+        gains.add(event);
+      }
+      ofNewEvents.noteNew(event);
+      ofSitesApart.values().forEach(suspects -> suspects.noteNew(event));
+      if (!isOnlyKept) {
+        ofDelta.noteNew(event);
+      }
+    }
+  }
+
+  /**
+   * The site has this row of the load, which may still be new to another. Any thread may call it.
+   */
+  void noteStored(NewestRows.Row row) {
+    request
+        .order()
+        .kept()
+        .apartSince()
+        .forEach(
+            (site, generation) -> {
+              if (!row.event().deleted() && stored.mayBeBornAfter(generation, row)) {
+                Objects.requireNonNull(ofSitesApart.get(site)).noteNew(row.event());
+              }
+            });
+  }
+
+  /** Any thread may call it. */
+  void noteOnlyKept(String correctedId) {
+    onlyKept.add(correctedId);
+  }
+
+  /** An event file has this id. Any thread may call it. */
+  void noteInFile(String id) {
+    if (corrected.containsKey(id)) {
+      corrections.noteMet(id);
+    }
+  }
+
+  /** The load leaves the event out for the correction. Any thread may call it. */
+  void noteLeftOut(Event correction, Event event) {
+    Corrected known = corrected.get(correction.id());
+    if (!correction.deleted()) {
+      carried.computeIfAbsent(correction.id(), _ -> new CopyOnWriteArrayList<>()).add(event);
+      carriedBytes.add(Held.inEvent(event) + Held.inEntries(1));
+    } else if (known != null
+        && event.code().equals(Codes.STAY)
+        && request.followsKeptRowsOf(Differences.tableOf(event))
+        && !RowField.END.in(known.original.fields()).equals(RowField.END.digestOf(event))) {
+      event.atEnd().ifPresent(end -> retractedBefore.put(endOf(end), correction.id()));
+    }
+  }
+
+  /** The event with this id comes from a resource of which all others were retracted. */
+  void noteGained(String id, Event retraction) {
+    retractedBefore.put(id, retraction.id());
+  }
+
+  long heapBytes() {
+    return carriedBytes.sum();
+  }
+
+  private static String endOf(Event last) {
+    return last.localDate() + " " + last.patient();
+  }
+
+  /** A delta may have a kept row under another key. A result of another date is just a new one. */
+  private LeftRow asKept(Corrected one) {
+    return new LeftRow(
+        request.site(), one.row.id(), one.keysOfDate, /* isUnknown= */ false, /* isKept= */ true);
+  }
+
+  /**
+   * Notes the stops, once the whole load is compared. Returns the rows that have left.
+   *
+   * @param add is given the corrections that the load makes for further codes of corrected rows
+   */
+  List<LeftRow> judge(ReplacedPatients replaced, Consumer<Event> add) {
+    List<LeftRow> own = new ArrayList<>();
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      carried.forEach((id, leftOut) -> follow(id, leftOut, finder, add));
+      for (Corrected one : corrected.values()) {
+        String id = one.row.id();
+        if (onlyKept.contains(id)
+            && request.order().mode() == LoadOrder.Mode.ADD
+            && !isOfResources()) {
+          own.add(asKept(one));
+        } else if (!corrections.wasMet(id)
+            && (!request.isOfSomePatients() || replaced.hasPatientOf(one.original))) {
+          own.add(one.row);
+          noteLeft(one, finder);
+        }
+      }
+    }
+    gains.forEach(this::stopIfOfRetractedRow);
+    old.stream().filter(row -> !corrections.wasMet(row.id())).forEach(own::add);
+    List<LeftRow> all =
+        Streams.stream(Iterables.concat(own, request.order().leftElsewhere())).distinct().toList();
+    Multimaps.index(all, this::suspectsFor)
+        .asMap()
+        .forEach((suspects, rows) -> suspects.stopsFor(rows).forEach(request::stop));
+    List<LeftRow> unknown =
+        all.stream().filter(row -> row.isUnknown() && !ofNewRows.hasAnyFor(row)).toList();
+    suspectsNewRows = !unknown.isEmpty() && !newRows.isEmpty();
+    if (suspectsNewRows) {
+      request.stop(Suspects.stopForUnknown(unknown));
+    }
+    return own;
+  }
+
+  private void follow(
+      String id, List<Event> leftOut, NewestRows.Finder finder, Consumer<Event> add) {
+    Event correction = corrections.find(finder, id).orElseThrow();
+    corrections
+        .originalOf(finder, id)
+        .filter(request::isOwn)
+        .map(row -> new CarriedCorrection(request, corrections, correction, row, leftOut))
+        .ifPresent(one -> one.follow(finder, add));
+  }
+
+  /** Remembers it, so that only an event of its date stops a later load, and only once. */
+  private void noteLeft(Corrected one, NewestRows.Finder finder) {
+    if (ofNewEvents.hasAnyFor(one.row) || !ofAnySource.contains(one.row.id())) {
+      corrections.noteLeft(one.original, !ofNewEvents.hasAnyOf(one.keysOfDate));
+    }
+    if (!one.original.hasLeft() && !ofAnySource.contains(one.row.id())) {
+      corrections.find(finder, one.row.id()).ifPresent(this::stopIfLeftByMerge);
+    }
+  }
+
+  private void stopIfLeftByMerge(Event correction) {
+    if (MergedCorrections.staysWithItsRecord(correction)
+        && request.successorOf(correction.patient()) != null) {
+      request.stop(
+          ("at site %s, the corrected event %s (%s) is of a record that is merged into another, so"
+                  + " that person would count twice. Retract it, correct the other record's if need"
+                  + " be, and load again; or give --yes to leave it")
+              .formatted(request.site(), correction.id(), correction.code()));
+    }
+  }
+
+  private void stopIfOfRetractedRow(Event event) {
+    String retraction = retractedBefore.getOrDefault(event.id(), retractedBefore.get(endOf(event)));
+    if (retraction != null) {
+      request.stop(
+          ("at site %s, the event %s was retracted by id, and its row now also gives the event %s,"
+                  + " %s on %s. Give --yes to save that, and retract it if it is as wrong")
+              .formatted(
+                  request.site(),
+                  retraction,
+                  event.id(),
+                  event.code(),
+                  EventTimes.formatDate(event.localDate())));
+    }
+  }
+
+  private Suspects suspectsFor(LeftRow row) {
+    if (row.isUnknown() || (row.isOfEarlierRelease() && !corrected.containsKey(row.id()))) {
+      return ofNewRows;
+    }
+    return row.isKept() ? ofDelta : ofSitesApart.getOrDefault(row.site(), ofNewEvents);
+  }
+
+  /**
+   * The places in the load of the events that may be any row which release 0.2 retracted. After an
+   * unload that would be all, so none is listed.
+   */
+  BitSet candidates() {
+    return suspectsNewRows && !request.mayReloadUnloaded() ? newRows : new BitSet();
+  }
+}

@@ -92,6 +92,10 @@ class AuditArchiveTest {
         .contains("CHANGED: " + first);
     save(first, oldest);
     CLUSTER.run("archive-audit", folder).succeeded();
+    Path forgotten = folder.resolve("audit-000000000000008-000000000000009.jsonl.gz");
+    save(forgotten, oldest);
+    assertThat(CLUSTER.run("archive-audit", folder).expect(ExitCode.FAILED).out())
+        .contains("UNKNOWN TO THE LEDGER: " + forgotten);
   }
 
   private static void save(Path file, byte[] text) throws IOException {

@@ -8,11 +8,14 @@ import com.google.common.hash.HashingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.halvern.cli.common.ClusterOptions;
@@ -95,11 +98,18 @@ public final class ArchiveAuditCommand extends HalvernCommand {
     }
   }
 
-  private int verify(HalvernClient client) {
+  private int verify(HalvernClient client) throws IOException {
     JsonNode archives = client.callLedger("GET", ARCHIVES, null).path("archives");
+    Set<Path> unknown = new TreeSet<>();
+    if (Files.isDirectory(folder)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "audit-*.jsonl.gz")) {
+        files.forEach(unknown::add);
+      }
+    }
     int sound = 0;
     for (JsonNode archive : archives) {
       Path file = fileOf(archive.path("first").asLong(), archive.path("last").asLong());
+      unknown.remove(file);
       try {
         if (Contents.of(file).sha256.equals(archive.path("sha256").asText())) {
           sound++;
@@ -110,8 +120,10 @@ public final class ArchiveAuditCommand extends HalvernCommand {
         out().println((Files.exists(file) ? "UNREADABLE: " : "MISSING: ") + file);
       }
     }
-    out().printf("Files that match the ledger's hashes: %d of %d%n", sound, archives.size());
-    return sound == archives.size() ? ExitCode.DONE : ExitCode.FAILED;
+    unknown.forEach(file -> out().println("UNKNOWN TO THE LEDGER: " + file));
+    int all = archives.size() + unknown.size();
+    out().printf("Files that match the ledger's hashes: %d of %d%n", sound, all);
+    return sound == all ? ExitCode.DONE : ExitCode.FAILED;
   }
 
   private Path fileOf(long first, long last) {

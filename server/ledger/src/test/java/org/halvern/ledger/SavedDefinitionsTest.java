@@ -76,6 +76,9 @@ class SavedDefinitionsTest extends ThreeSites {
     ledger.review(Review.newBuilder().setLostEntries(true).setWitnessed(true));
     assertThatThrownBy(() -> save("x", "other")).hasMessageContaining("rebuild-ledger");
     ledger.rebuild(0, "a", "b", "c");
+    c.report();
+    assertThatThrownBy(() -> save("x", "other")).hasMessageContaining("most sites");
+    b.report();
     assertThat(List.of(save("x", "kept"), save("x", "other"), save("y", "other")))
         .hasToString("[x@1, x@10001, y@10001]");
   }

@@ -1,6 +1,7 @@
 package org.halvern.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.halvern.ledger.Refusals.assertRefused;
 import static org.halvern.model.Refusal.Kind.CONFLICT;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
@@ -18,6 +19,7 @@ import org.halvern.ledger.wire.WithdrawalsNow;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Withdrawals;
 import org.halvern.model.Withdrawals.Order;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -212,6 +214,23 @@ final class WithdrawnPatientsTest extends ThreeSites {
 
     assertThat(gone(ledger.newest())).isEmpty();
     assertThat(list().erases("p")).isTrue();
+  }
+
+  @Test
+  @KnownBug("not made with the ledger's secret")
+  void aNewSecretProtectsTheWithdrawalsAfterARebuildFromABackup() {
+    act(Order.UNDO, a, b);
+    ledger.secret = "the new one";
+    ledger.call(Command.newBuilder().setRebuild(Rebuild.newBuilder().setLostSecret(true)));
+    exchange(a, b, c);
+    Stream.of(a, b, c).forEach(SiteLog::report);
+    act(Order.HIDE, a, b);
+
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(1, "a", "b", "c");
+
+    assertThatCode(() -> exchange(a)).doesNotThrowAnyException();
+    assertThat(list().hides("p")).isTrue();
   }
 
   @Test

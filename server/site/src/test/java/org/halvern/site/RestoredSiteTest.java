@@ -17,6 +17,7 @@ import org.halvern.model.Event;
 import org.halvern.replication.BackupFile;
 import org.halvern.replication.Mark;
 import org.halvern.replication.files.Disk;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,6 +190,21 @@ class RestoredSiteTest {
     restore(backup, "a-1");
 
     write("a-1", event("after", 1, "p2"));
+  }
+
+  @Test
+  @KnownBug("what a restored site must hold")
+  void aRepeatedPartLeavesABackupEnough() throws Exception {
+    List<String> sites = List.of("a", "b");
+    cluster = new TestCluster(root.resolve("net"), sites, 1, TestCluster.SMALL);
+    cluster.at("a-1").persistently(node -> node.part("move", sites, FIRST)).expect(202);
+    Mark backedUp = cluster.site("a-1").replica().applied();
+
+    cluster.at("a-1").persistently(node -> node.part("move", sites, FIRST)).expect(202);
+
+    assertThat(cluster.site("a-1").contents().reportable().position())
+        .as("what a restored site must hold")
+        .isLessThanOrEqualTo(backedUp.position());
   }
 
   @Test

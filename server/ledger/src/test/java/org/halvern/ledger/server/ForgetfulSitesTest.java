@@ -2,6 +2,7 @@ package org.halvern.ledger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
 import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
 import static org.halvern.ledger.server.LedgerCluster.await;
@@ -15,16 +16,20 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.Snapshots;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.ReadWithdrawals;
 import org.halvern.ledger.wire.Testimony;
+import org.halvern.node.auth.Principal;
 import org.halvern.replication.Seating;
 import org.halvern.testkit.Disks;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +65,43 @@ class ForgetfulSitesTest {
       cluster.stop("a-1");
       restartLedgerHearing(cluster, "b");
       assertThat(isInDoubt(cluster)).isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug("the silent replica may be the last to know of a withdrawal")
+  void afterAFullStopEveryReplicaIsHeard() throws IOException {
+    try (var cluster = new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
+      List<String> restarted = Stream.concat(Stream.of("a-1", "a-3"), LEDGERS.stream()).toList();
+      cluster.stop("a-2");
+      restarted.forEach(cluster::stop);
+      for (String node : restarted) {
+        cluster.restart(node);
+      }
+      await(() -> missingSites(cluster).toString().equals("{}"));
+
+      assertThat(isInDoubt(cluster))
+          .as("the silent replica may be the last to know of a withdrawal")
+          .isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug("a version that no site knows of")
+  void aDefinitionGetsNoVersionThatARollbackCouldGiveAgain() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      cluster.stop("a-1");
+      Principal ada = new Principal("ada", List.of(), Optional.empty(), 1);
+
+      assertThat(
+              catchThrowable(
+                  () ->
+                      cluster
+                          .client(GATEWAY)
+                          .definitions()
+                          .save("x", "1", ada, RequestKey.fresh())))
+          .as("the refusal of a version that no site knows of")
+          .isNotNull();
     }
   }
 

@@ -31,6 +31,23 @@ class HeardReplicasTest {
         .isTrue();
   }
 
+  /** One may have lagged and the other gone back with the ledger, so only the third has a write. */
+  @Test
+  @KnownBug("the site is confirmed without its silent replica")
+  void twoReplicasThatHaveRestartedDoNotConfirmTheirSite() throws IOException {
+    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 1, 1);
+    Testimony restarted = Testimony.newBuilder().setCounts(true).setMayHaveForgotten(true).build();
+    HeardReplicas heard =
+        new HeardReplicas(
+            cluster,
+            Maps.toMap(cluster.replicas("a").subList(0, 2), _ -> restarted),
+            _ -> List.of());
+
+    assertThat(heard.confirm("a", Set.of("a-1", "a-2")))
+        .as("the site is confirmed without its silent replica")
+        .isFalse();
+  }
+
   @Test
   void theAdviceNamesTheLedgerNodeAndNoReplicaThatIsUp() throws IOException {
     assertThat(allButAReplacedOne().adviceOn(List.of("a"), List.of("ledger-3")))

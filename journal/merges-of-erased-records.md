@@ -15,6 +15,8 @@
 It has a price. Erasing an id that was already merged away now takes that record's resources from its successor, at the source's next load, which sends all rows. So do resources that name an identifier of both records, since a merge often copies identifiers.
 A server that rewrites B's resources to name C still brings them back, and nothing kept can tell. So the load says that an erased record has a successor who should perhaps be withdrawn too.
 
+Release 0.5 [stops at such merges](withdrawing-merged-records.md), and gives a shared identifier to the survivor.
+
 OMOP, MEDS and Synthea have no merges, and their rows name a patient in one way only.
 
 ## What the model tests found

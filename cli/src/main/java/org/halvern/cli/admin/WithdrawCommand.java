@@ -13,12 +13,14 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.InputFiles;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.WithdrawalsClient;
+import org.halvern.client.WithdrawalsClient.Carried;
 import org.halvern.client.WithdrawalsClient.Erasure;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.WrittenIds;
 import org.halvern.model.Refusal;
 import org.halvern.model.Texts;
 import org.halvern.model.Withdrawals;
+import org.halvern.model.Withdrawals.Order;
 import org.halvern.node.Deadline;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,20 +73,42 @@ public final class WithdrawCommand extends LedgerCommand {
     String count = counted(patients.size(), "patient");
     try (HalvernClient client = cluster.client()) {
       var withdrawals = new WithdrawalsClient(client);
-      if (undo) {
-        batches.forEach(withdrawals::undo);
-        out().println("Undid the withdrawal of " + count + ".");
-      } else if (erase) {
-        batches.forEach(withdrawals::erase);
-        out().println("Withdrew " + count + " for good. Waiting for the sites to erase them.");
-        out().flush();
-        return report(awaitErasure(withdrawals));
-      } else {
-        batches.forEach(withdrawals::hide);
-        out().println("Withdrew " + count + ". The sites keep their events until --erase.");
-      }
+      Order order = undo ? Order.UNDO : erase ? Order.ERASE : Order.HIDE;
+      List<Carried> carried =
+          batches.stream().map(some -> withdrawals.change(order, some)).toList();
+      out()
+          .println(
+              switch (order) {
+                case UNDO -> "Undid the withdrawal of " + count + ".";
+                case ERASE ->
+                    "Withdrew " + count + " for good. Waiting for the sites to erase them.";
+                case HIDE -> "Withdrew " + count + ". The sites keep their events until --erase.";
+              });
+      reportMerged(carried);
+      out().flush();
+      return erase ? report(awaitErasure(withdrawals)) : ExitCode.DONE;
     }
-    return ExitCode.DONE;
+  }
+
+  private void reportMerged(List<Carried> carried) {
+    int merged = carried.stream().mapToInt(Carried::merged).sum();
+    if (merged > 0) {
+      out()
+          .printf(
+              "This also %s %s merged with theirs%s.%n",
+              undo ? "shows" : "hides",
+              counted(merged, "record"),
+              erase ? ", which it does not erase" : "");
+    }
+    List<String> unasked =
+        carried.stream().flatMap(one -> one.unasked().stream()).distinct().toList();
+    if (!unasked.isEmpty()) {
+      out()
+          .printf(
+              "No answer from %s. A record that was merged with theirs there %s.%n",
+              String.join(", ", unasked),
+              undo ? "stays hidden until you name it" : "is hidden once that site is back");
+    }
   }
 
   private static Erasure awaitErasure(WithdrawalsClient withdrawals) throws InterruptedException {

@@ -130,6 +130,8 @@ final class ErasedKeptRowsTest {
         "{'resourceType':'Bundle','type':'transaction','entry':[{'request':"
             + "{'method':'DELETE','url':'Patient/%s'}}]}".formatted(gone));
     assertThat(kept(source)).doesNotContain(gone);
+    assertThat(run("query", "--members", code).out()).doesNotContain(old);
+    run("withdraw", "--undo", old);
     assertThat(run("query", "--members", code).out()).contains(old);
     run("unload", "--site", "a", "--source", source);
   }
@@ -181,17 +183,15 @@ final class ErasedKeptRowsTest {
       run("withdraw", "--erase", "chain-gone");
       load("chain", patient("chain-other", 1, ""));
       String merge = patient("chain-gone", 2, link("replaced-by", "chain-third", true));
-      assertThat(run("load", "--site", "a", "--source", "chain", resources(merge)).out())
-          .contains("withdraw their surviving ids");
+      List<String> load = List.of("load", "--site", "a", "--source", "chain");
+      assertThat(cluster.run(load, resources(merge)).err()).contains("erase chain-third");
+      cluster.run(load, resources(merge), "--yes").succeeded();
       load(
           "chain",
           condition("c1", "'reference':'Patient/chain-old'"),
           condition("c2", "'reference':'Patient/chain-gone'"));
       assertThat(members()).doesNotContain("chain-");
-      load(
-          "chain",
-          patient("chain-third", 2, "").replace("'value':'chain-third'", "'value':'chain-gone'"),
-          condition("c3", "'identifier':{'system':'s','value':'chain-gone'}"));
+      load("chain", condition("c3", "'identifier':{'system':'s','value':'chain-gone'}"));
       assertThat(members()).doesNotContain("chain-");
       load("chain", condition("c4", "'reference':'Patient/chain-third'"));
       assertThat(members()).contains("chain-third");

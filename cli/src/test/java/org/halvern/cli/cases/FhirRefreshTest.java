@@ -738,7 +738,7 @@ final class FhirRefreshTest {
     sites.run("withdraw", "--erase", "gone", "parted").succeeded();
     load(patient("stays", 2, "")).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("joins 8.0");
-    load(patient("joins", 1, mergedInto("gone"))).succeeded();
+    sites.load(export(patient("joins", 1, mergedInto("gone"))), "--yes").succeeded();
     assertThat(sites.with(POTASSIUM)).isEmpty();
   }
 

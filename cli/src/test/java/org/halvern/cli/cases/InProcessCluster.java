@@ -49,7 +49,7 @@ final class InProcessCluster implements AutoCloseable {
     run(List.of("status", "--wait", "30")).succeeded();
   }
 
-  private void start(NodeConfig node) throws IOException {
+  void start(NodeConfig node) throws IOException {
     nodes.put(node.name(), NodeMain.start(directory, node.name()));
     Path pidFile = PidFile.of(directory, node.name()).path();
     Files.createDirectories(pidFile.getParent());
@@ -63,7 +63,7 @@ final class InProcessCluster implements AutoCloseable {
     run(List.of("add-site", "--site", site)).succeeded();
   }
 
-  private NodeConfig stop(String site) throws IOException {
+  NodeConfig stop(String site) throws IOException {
     NodeConfig node = directory.readConfig().replicas(site).getFirst();
     nodes.remove(node.name()).close();
     Files.delete(PidFile.of(directory, node.name()).path());

@@ -33,19 +33,46 @@ public record WithdrawalsClient(HalvernClient client) {
     }
   }
 
+  /**
+   * What an act did beyond the patients that it named.
+   *
+   * @param merged how many records that are merged with theirs it hid or showed too
+   * @param unasked the sites that could not tell of their merges
+   */
+  public record Carried(int merged, List<String> unasked) {}
+
+  /** Does as {@link #hide}, {@link #undo} or {@link #erase} would. */
+  public Carried change(Withdrawals.Order order, List<String> patients) {
+    JsonNode reply = post(order, patients);
+    return new Carried(
+        reply.path("merged").asInt(),
+        reply.path("unasked").valueStream().map(JsonNode::asText).toList());
+  }
+
+  private JsonNode post(Withdrawals.Order order, List<String> patients) {
+    return client.callLedger(
+        "POST",
+        PATH,
+        switch (order) {
+          case HIDE -> Map.of("patients", patients);
+          case UNDO -> Map.of("patients", patients, "undo", true);
+          case ERASE -> Map.of("patients", patients, "erase", true);
+        });
+  }
+
   /** Once this returns, no answer on any snapshot has the patients. */
   public void hide(List<String> patients) {
-    client.callLedger("POST", PATH, Map.of("patients", patients));
+    post(Withdrawals.Order.HIDE, patients);
   }
 
   /** Refused with {@code CONFLICT}, and nothing changed, if one of them was erased. */
   public void undo(List<String> patients) {
-    client.callLedger("POST", PATH, Map.of("patients", patients, "undo", true));
+    post(Withdrawals.Order.UNDO, patients);
   }
 
   /** Hides them for good, and has every site begin to erase their events. */
   public Erasure erase(List<String> patients) {
-    return Erasure.in(client.callLedger("POST", PATH, Map.of("patients", patients, "erase", true)));
+    return Erasure.in(post(Withdrawals.Order.ERASE, patients));
   }
 
   /** Of all patients who were erased so far. */

@@ -51,6 +51,13 @@ public final class Withdrawals {
     public static final Id NONE = new Id(0, 0, 0);
   }
 
+  /**
+   * What a list says of one patient.
+   *
+   * @param ballot of the act that counts; 0 if there was none
+   */
+  public record Entry(boolean isHidden, boolean isErased, long ballot) {}
+
   private final List<WithdrawalPage> pages;
   private final Id id;
 
@@ -204,6 +211,17 @@ public final class Withdrawals {
   public boolean erases(String patient) {
     return id.erased > 0
         && (stateOf(Texts.normalName(patient).getBytes(UTF_8)) & WithdrawalPage.ERASED) != 0;
+  }
+
+  /** Takes one of {@link #keysOf}. */
+  public Entry entryOf(ByteBuffer key) {
+    long high = key.getLong();
+    long state =
+        pages.get(Ranges.ofHash((int) (high >> Integer.SIZE))).stateOf(high, key.getLong());
+    return new Entry(
+        (state & WithdrawalPage.HIDDEN) != 0,
+        (state & WithdrawalPage.ERASED) != 0,
+        (state & ~WithdrawalPage.ERASED) >> 1);
   }
 
   boolean hides(byte[] normalName) {

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -307,6 +308,15 @@ public final class EventStore implements AutoCloseable {
       head.lastRemoval = stamp;
       cache = new ReadCache(options.cacheBytes());
       return purge.removed();
+    }
+  }
+
+  /** Takes the patients' rows of these sources out of older versions, if the newest lacks them. */
+  public void purgePast(long stamp, RoaringBitmap patients, Set<String> sources) {
+    synchronized (head) {
+      head.publish(Purge.withoutPast(head.state().at(stamp), patients, sources));
+      head.lastRemoval = stamp;
+      cache = new ReadCache(options.cacheBytes());
     }
   }
 

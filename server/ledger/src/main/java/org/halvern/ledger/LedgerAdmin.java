@@ -148,6 +148,11 @@ public final class LedgerAdmin {
     return ledger.call(Command.newBuilder().setWithdrawalsNow(NOTHING)).getWithdrawals();
   }
 
+  /** Only the ranges in which the known list differs travel. */
+  public Withdrawals withdrawalList(WithdrawalsNow named, Withdrawals known) {
+    return new WithdrawalCalls(ledger).fetch(named.getDigest(), known, /* sealed= */ false);
+  }
+
   /** Every copy of a request gets the same one. It changes nobody, and is not audited. */
   public WithdrawalsNow takeBallot(String who, byte[] patients, Withdrawals.Order order) {
     Intent.Builder intent = Intent.newBuilder().setHides(order != Withdrawals.Order.UNDO);

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.halvern.ledger.AuditRoutes;
 import org.halvern.ledger.HashedListRoutes;
 import org.halvern.ledger.LedgerClient;
+import org.halvern.ledger.MergeCalls;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
@@ -39,6 +40,7 @@ import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Eraser;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.LeaderChores;
+import org.halvern.site.write.MergeKeeper;
 import org.halvern.site.write.Numbering;
 import org.halvern.site.write.OrphanedNames;
 import org.halvern.site.write.PatientEraser;
@@ -95,6 +97,7 @@ public final class SiteNode implements AutoCloseable {
         new WithdrawalKeeper(
             node.self().requireSite(), log, state, reporter, ledgerClient.withdrawals());
     var patientEraser = new PatientEraser(log, state, eraser, keeper);
+    var merges = new MergeKeeper(log, state, keeper, new MergeCalls(node));
     BulkLoader loader =
         new BulkLoader(
             log,
@@ -102,6 +105,7 @@ public final class SiteNode implements AutoCloseable {
             writer,
             new Numbering(log, state, settings.memory()),
             eraser,
+            merges,
             witness,
             scratch,
             settings.store(),
@@ -127,6 +131,7 @@ public final class SiteNode implements AutoCloseable {
         .serve();
     new ExportRoute(node, ledgerClient, replica, state, views).serve();
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();
+    node.rpcServer().handleBlocking(MergeCalls.LIST, (after, _) -> merges.list(after));
     HashedListRoutes.serveErasures(node, keeper::atLedger);
     ledgerClient.witnessWithdrawals(
         () -> progress().map(applied -> applied.facts().withdrawalsDigest()).orElse(0L),
@@ -159,6 +164,7 @@ public final class SiteNode implements AutoCloseable {
             new Chore("floor", LEADER_CHORE_PAUSE, ledgerClient::learnFloor),
             new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
             new Chore("withdrawals", LEADER_CHORE_PAUSE, keeper::tidy),
+            new Chore("merges", LEADER_CHORE_PAUSE, merges::tidy),
             new Chore("patient-eraser", CHORE_PAUSE, patientEraser::tidy),
             new Chore("eraser", CHORE_PAUSE, eraser::tidy),
             new Chore("orphaned-names", CHORE_PAUSE, orphans::tidy),

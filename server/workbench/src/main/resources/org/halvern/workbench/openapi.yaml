@@ -1218,6 +1218,8 @@ components:
       required: [withdrawn, erased]
       properties:
         patients: {type: integer, description: The distinct pseudonyms of this request.}
+        merged: {type: integer, description: "The records, merged with theirs, that it has hidden or shown too."}
+        unasked: {type: array, items: {type: string}, description: Sites that could not tell of their merges.}
         withdrawn: {type: integer, description: "All pseudonyms that are hidden now, the erased too."}
         erased: {type: integer}
         complete: {type: boolean, description: Whether the erased have left every node's files.}

@@ -54,7 +54,7 @@ public final class ErasedResources {
     }
   }
 
-  private static Set<String> marked(RowStore store, String name) throws IOException {
+  static Set<String> marked(RowStore store, String name) throws IOException {
     var marks = new Marks();
     marks.addReference(name);
     return store.ownersMarked(marks);

@@ -326,16 +326,7 @@ public final class FhirImport {
 
   private void declare() {
     var declared = intake.declared();
-    patients.declareMerges(declared);
-    // An erased record's corrections go too, even if this load has undone its merge.
-    kept.standIns().forEach(id -> declared.merged(id, patients.survivor(id)));
-    long heirs = patients.countHeirsOfErased();
-    if (heirs > 0) {
-      intake.warn(
-          ("Erased Patient records are merged into patients who are not erased (%d). The erased"
-                  + " records' resources stay out. If these are the same people, withdraw their surviving ids too.")
-              .formatted(heirs));
-    }
+    patients.declareMerges(declared, kept.mayHaveOtherMerges());
     long parted = patients.countPartedFromErased();
     if (parted > 0) {
       intake.warn(

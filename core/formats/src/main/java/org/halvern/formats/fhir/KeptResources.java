@@ -2,6 +2,7 @@ package org.halvern.formats.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.CarriedDischarges;
 import org.halvern.formats.dataset.Intake;
@@ -31,6 +31,7 @@ final class KeptResources implements AutoCloseable {
   private static final String LOADS = "loads";
   static final String SERVER = "server";
   static final String SEND_ALL = "sites are outdated";
+  private static final String MERGES_KNOWN = "sites know the merges";
   private static final String HISTORY = "resources of history";
   private static final String HAD_HISTORY = "read with history";
 
@@ -193,6 +194,10 @@ final class KeptResources implements AutoCloseable {
                   .formatted(formerServer, server));
     }
     if (!store.sendsAll()) {
+      if (!notes.containsKey(MERGES_KNOWN)) {
+        // Until release 0.5, sites kept no merges.
+        ErasedResources.marked(store, Ties.LINKS).forEach(reach::meet);
+      }
       owners = reach.owners();
       for (String owner : owners) {
         if (Ties.isPatient(owner)) {
@@ -237,13 +242,11 @@ final class KeptResources implements AutoCloseable {
     return owners == null || !owners.isEmpty();
   }
 
-  /** The erased records whose merges the load may have changed. */
-  List<String> standIns() {
-    return Stream.concat(
-            overlay.subjects().formerlyMerged().stream(),
-            owners == null ? Stream.empty() : owners.stream())
-        .filter(StandIn::isOne)
-        .toList();
+  /** The records whose merges the load may have undone, and the erased ones that it reads. */
+  Set<String> mayHaveOtherMerges() {
+    return Sets.union(
+        overlay.subjects().formerlyMerged(),
+        owners == null ? Set.of() : Sets.filter(owners, StandIn::isOne));
   }
 
   boolean isOutdated(String type, String id) {
@@ -313,6 +316,7 @@ final class KeptResources implements AutoCloseable {
     Map<String, String> next = store.notes();
     next.put(LOADS, Integer.toString(load));
     next.put(SERVER, server);
+    next.put(MERGES_KNOWN, "yes");
     next.put(HISTORY, Long.toString(history));
     next.compute(HAD_HISTORY, (_, _) -> hadHistory ? "yes" : null);
     new ExportFilters(notes).noteIn(next, types, replaces ? Set.of() : store.tables(), manifests);

@@ -132,10 +132,18 @@ final class Patients {
     return linked;
   }
 
-  void declareMerges(Declared declared) {
-    for (String id : mergedRecords()) {
+  /**
+   * @param changed further records whose merges the load may have changed
+   */
+  void declareMerges(Declared declared, Set<String> changed) {
+    for (String id : Sets.union(mergedRecords(), changed)) {
+      // An erased record's corrections go too, even if this load has undone its merge.
       if (!survivor(id).equals(id) || StandIn.isOne(id)) {
         declared.merged(id, survivor(id));
+      }
+      // A server that deletes a merged record does not say that it was another person's.
+      if (successor(id) != null || isInExport(id)) {
+        declared.lastRecord(id, lastRecord(id));
       }
     }
   }
@@ -147,16 +155,6 @@ final class Patients {
 
   boolean isAnyErasedMerged() {
     return mergedRecords().stream().anyMatch(StandIn::isOne);
-  }
-
-  /** The patients who stay, though an erased record was merged into theirs. */
-  long countHeirsOfErased() {
-    return mergedRecords().stream()
-        .filter(StandIn::isOne)
-        .map(this::lastRecord)
-        .filter(id -> !StandIn.isOne(survivor(id)))
-        .distinct()
-        .count();
   }
 
   /**
@@ -295,12 +293,10 @@ final class Patients {
     if (found.size() != 1) {
       return new Subject("", "no one Patient of the export has the identifier that it names", true);
     }
-    // A merge often copies identifiers, which must not bring an erased record's resources back.
+    // An erasure takes no resource that may be that of a record which stays.
+    boolean areAllErased = records.stream().allMatch(id -> StandIn.isOne(survivor(id)));
     return ofRecord(
-        records.stream()
-            .filter(id -> records.size() == 1 || StandIn.isOne(survivor(id)))
-            .reduce(FIRST)
-            .orElse(found.getFirst()));
+        records.size() == 1 || areAllErased ? Collections.min(records) : found.getFirst());
   }
 
   private List<String> lastRecordsOf(List<String> ids) {

@@ -28,6 +28,13 @@ public final class Declared {
     successors.put(patient, successor);
   }
 
+  /** See {@link LastRecords}. */
+  public void lastRecord(String patient, String last) {
+    if (!last.equals(successors.get(patient))) {
+      successors.put(LastRecords.keyOf(patient), last);
+    }
+  }
+
   /** The export itself says that it is not whole, as FHIR's does in its error files. */
   public void error(String sentence) {
     errors.add(sentence);

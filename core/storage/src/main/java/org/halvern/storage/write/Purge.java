@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -94,6 +95,24 @@ public final class Purge {
   public static StoreState without(StoreState state, Function<RowSource, RoaringBitmap> rows) {
     return state.mapLayers(
         layer -> layer.with(layer.kills().with(FROM_THE_START, rows.apply(layer.source()))));
+  }
+
+  /** The state in which no version has the patients' rows that these sources have since lost. */
+  public static StoreState withoutPast(
+      StoreState state, RoaringBitmap patients, Set<String> sources) {
+    var purge = new Purge(state, patients);
+    return without(
+        state,
+        source -> {
+          var past = new RoaringBitmap();
+          for (int row : requireNonNull(purge.rows.get(source))) {
+            if (!purge.standing.stands(source, row)
+                && sources.contains(source.variant(row).source())) {
+              past.add(row);
+            }
+          }
+          return past;
+        });
   }
 
   /** The rows that still stood, on which all replicas agree. */

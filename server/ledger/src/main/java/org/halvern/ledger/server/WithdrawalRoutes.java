@@ -3,6 +3,8 @@ package org.halvern.ledger.server;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
+import org.halvern.ledger.server.MergedRecords.Reached;
 import org.halvern.ledger.wire.ErasureProgress;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
@@ -31,12 +34,22 @@ import org.halvern.node.http.RequestBody;
 
 /** Withdraws patients, in the steps of journal/withdrawing-a-patient.md. */
 record WithdrawalRoutes(
-    NodeContext node, LedgerMachine machine, LedgerAdmin admin, WitnessQuorum witnesses) {
+    NodeContext node,
+    LedgerMachine machine,
+    LedgerAdmin admin,
+    WitnessQuorum witnesses,
+    MergedRecords merged) {
   private static final String PATH = "/v1/admin/withdrawals";
   private static final List<String> FIELDS = List.of("patients", "erase", "undo");
   private static final int MAX_BODY_BYTES = 32 << 20;
 
+  WithdrawalRoutes(
+      NodeContext node, LedgerMachine machine, LedgerAdmin admin, WitnessQuorum witnesses) {
+    this(node, machine, admin, witnesses, new MergedRecords(node, machine, admin));
+  }
+
   void addTo(HttpServer http) {
+    merged.serveSites();
     http.post(PATH, Permission.ADMIN, this::withdraw);
     http.get(
         PATH,
@@ -57,10 +70,21 @@ record WithdrawalRoutes(
     var key = new RequestKey(sent.text() + order + Hashing.sha256().hashBytes(keys), sent.turn());
     LedgerAdmin once = admin.under(order == Order.UNDO ? key.needingTurn() : key);
 
-    var _ = sureList();
+    WithdrawalsNow before = sureList();
+    List<ByteString> named =
+        patients.stream()
+            .map(name -> ByteString.copyFrom(Withdrawals.keysOf(List.of(name))))
+            .toList();
+    Reached reached = order == Order.UNDO ? merged.hiddenWith(named, before) : null;
+    if (reached != null) {
+      keys = Bytes.concat(keys, ByteString.copyFrom(reached.records()).toByteArray());
+    }
     WithdrawalsNow ballot = once.takeBallot(who.name(), keys, order);
     spread(ballot, "most sites must be up to keep a withdrawal; repeat this once they are");
     once.changeWithdrawals(who.name(), keys, order, ballot);
+    if (reached == null) {
+      reached = merged.hideWith(who.name(), named, before, ballot);
+    }
     WithdrawalsNow now =
         spread(
             ballot,
@@ -68,6 +92,7 @@ record WithdrawalRoutes(
                 + " repeat it once most sites are up");
 
     ObjectNode reply = describe(now).put("patients", patients.size());
+    reply.put("merged", reached.records().size()).putPOJO("unasked", reached.unasked());
     Json.send(request, 200, order == Order.ERASE ? withProgress(reply) : reply);
   }
 

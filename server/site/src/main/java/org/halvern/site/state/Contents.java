@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.ledger.SiteReport;
@@ -18,6 +19,7 @@ import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState.Capture;
 import org.halvern.site.proto.Command;
+import org.halvern.site.proto.MergedAway;
 import org.halvern.site.proto.PurgePatients;
 import org.halvern.site.proto.SiteCheckpoint;
 import org.halvern.site.proto.Verdict;
@@ -320,6 +322,12 @@ public final class Contents {
       if (takesHolds) {
         store.purgeAlso(RepeatedEvents::holdsOfNothing);
       }
+    }
+    for (MergedAway merged : purge.getMergedAwayList()) {
+      store.purgePast(
+          stamp,
+          RoaringBitmap.bitmapOf(Ints.toArray(merged.getPatientsList())),
+          Set.copyOf(merged.getSourcesList()));
     }
   }
 

@@ -84,7 +84,7 @@ public final class KeptWithdrawals {
   /** It comes before the rows go, so that no query reads the one without the other. */
   synchronized void notePurge(PurgePatients purge) {
     WithdrawalsState.Builder next = progress.toBuilder();
-    if (purge.getPatientsCount() > 0) {
+    if (purge.getPatientsCount() + purge.getMergedAwayCount() > 0) {
       next.setErasedAtPurge(Math.max(next.getErasedAtPurge(), purge.getErasedInList()));
     }
     progress = next.setPurgedThrough(Math.max(next.getPurgedThrough(), purge.getThrough())).build();

@@ -23,6 +23,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** The sources that loads have named. One thread changes them; any may read. */
 public final class Sources {
   private final Map<String, Source> sources;
+  private final KeptMerges merges;
   private volatile long erasedAt;
   private volatile long emptiedThrough;
   private volatile long readAgainAt;
@@ -30,6 +31,7 @@ public final class Sources {
 
   Sources(SourcesState saved) {
     sources = new ConcurrentHashMap<>(saved.getSourcesMap());
+    merges = new KeptMerges(saved.getMergesList());
     erasedAt = saved.getErasedAt();
     namesErasedAt = saved.getNamesErasedAt();
     emptiedThrough = saved.getEmptiedThrough();
@@ -51,6 +53,10 @@ public final class Sources {
   /** All zero for one that was never named. */
   public Source get(String name) {
     return sources.getOrDefault(name, Source.getDefaultInstance());
+  }
+
+  public KeptMerges merges() {
+    return merges;
   }
 
   public Map<String, Source> all() {
@@ -171,6 +177,7 @@ public final class Sources {
       sources.put(
           SourceNames.LEGACY, get(SourceNames.LEGACY).toBuilder().setIdsChangedAt(stamp).build());
     }
+    merges.noteAdopted(change);
     noteCorrected(stamp, change.getCorrectedList());
     noteHeld(stamp, change.getHeldList());
     String name = change.getSource();
@@ -271,6 +278,7 @@ public final class Sources {
   SourcesState toSaved() {
     return SourcesState.newBuilder()
         .putAllSources(sources)
+        .addAllMerges(merges.all())
         .setErasedAt(erasedAt)
         .setNamesErasedAt(namesErasedAt)
         .setReadAgainAt(readAgainAt)

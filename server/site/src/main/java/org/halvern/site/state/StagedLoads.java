@@ -27,6 +27,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.HoldLoad;
+import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
@@ -90,6 +91,13 @@ public final class StagedLoads {
 
   public int size() {
     return staged.size();
+  }
+
+  /** Those that the loads would make. */
+  public List<Merge> merges() {
+    return staged.values().stream()
+        .flatMap(load -> load.load().getChange().getMergesList().stream())
+        .toList();
   }
 
   /** Completes once adopting the load would be quick here, or at once if it is not staged. */

@@ -42,6 +42,7 @@ import org.halvern.site.source.Difference;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;
+import org.halvern.site.source.LoadedMerges;
 import org.halvern.site.source.LocalIds;
 import org.halvern.site.source.SourceLineage;
 import org.halvern.site.source.StoredCorrections;
@@ -100,6 +101,7 @@ public final class BulkLoader {
   private final EventWriter writer;
   private final PatientNumbers numbers;
   private final Eraser eraser;
+  private final MergeKeeper mergeKeeper;
   private final ErasureFilter erasures;
   private final Witness ledger;
   private final Path scratch;
@@ -115,6 +117,7 @@ public final class BulkLoader {
       EventWriter writer,
       PatientNumbers numbers,
       Eraser eraser,
+      MergeKeeper mergeKeeper,
       Witness ledger,
       Path scratch,
       StoreOptions options,
@@ -126,6 +129,7 @@ public final class BulkLoader {
     this.writer = writer;
     this.numbers = numbers;
     this.eraser = eraser;
+    this.mergeKeeper = mergeKeeper;
     this.erasures = new ErasureFilter(state);
     this.ledger = ledger;
     this.scratch = scratch;
@@ -259,6 +263,7 @@ public final class BulkLoader {
       LoadRequest request, SourceChange asked, Difference.Events events, Extent extent)
       throws IOException {
     requireKnown(request.order().insteadOf());
+    LoadedMerges merges = mergeKeeper.of(request);
 
     return inScratchFolder(
         folder -> {
@@ -272,7 +277,9 @@ public final class BulkLoader {
                   .setComparedAt(appliedPosition());
           try (LoadProgress.Steps steps = progress.begin(asked.getId());
               VariedLoads.Turn inTurn =
-                  varied.new Turn(steps.counting(erasures.forComparing(events, request)));
+                  varied
+                  .new Turn(
+                      steps.counting(erasures.forComparing(merges.watching(events), request)));
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
@@ -297,6 +304,7 @@ public final class BulkLoader {
             }
             change.setCounts(countsOf(expected, difference.addedCount()));
             difference.describeIn(change);
+            merges.describeIn(change);
             return erasingNamesIfRefused(
                 () -> {
                   build(bulk, request, difference, steps);
@@ -307,8 +315,15 @@ public final class BulkLoader {
                   List<Path> files = Folders.list(folder.resolve(FILES));
                   return extent == Extent.HOLD
                       ? held(
-                          expected, Long.toString(commits.stage(files, change.build())), difference)
-                      : outcomeOf(commits.commit(files, change.build()), difference);
+                          expected,
+                          Long.toString(
+                              commits.stage(
+                                  files, change.build(), merges::requireNoneWithdrawnMeanwhile)),
+                          difference)
+                      : outcomeOf(
+                          commits.commit(
+                              files, change.build(), merges::requireNoneWithdrawnMeanwhile),
+                          difference);
                 });
           }
         });
@@ -393,7 +408,7 @@ public final class BulkLoader {
           SourceChange.Builder withHolders = change.toBuilder();
           handOver.describeIn(withHolders);
           return commits.report(
-              commits.commit(Folders.list(folder.resolve(FILES)), withHolders.build()));
+              commits.commit(Folders.list(folder.resolve(FILES)), withHolders.build(), () -> {}));
         });
   }
 

@@ -37,14 +37,23 @@ record LoadCommits(SiteLog log, SiteState state) {
   private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
 
   /** If this fails half-way, the leader's {@link LeaderChores} drops what was staged. */
-  Logged commit(List<Path> files, SourceChange change) {
+  Logged commit(List<Path> files, SourceChange change, Runnable onceStaged) {
     return log.accepted(
-        () -> adopt(stage(files, change), timeoutFor(files)),
+        () -> adopt(stage(files, change, onceStaged), timeoutFor(files)),
         () -> Deadline.after(EventWriter.TIMEOUT));
   }
 
-  /** Gives the replicas the files, which do not count yet. Returns the load's id. */
-  long stage(List<Path> files, SourceChange change) {
+  /**
+   * Gives the replicas the files, which do not count yet. Returns the load's id.
+   *
+   * @param onceStaged may refuse, which drops the load
+   */
+  long stage(List<Path> files, SourceChange change, Runnable onceStaged) {
+    if (change.getMergesCount() > 0 && !log.replica().hasSwitched()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "a site keeps merges of patients only once all of its replicas are upgraded");
+    }
     long loadId = ThreadLocalRandom.current().nextLong();
     StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
     files.forEach(file -> load.addFileNames(file.getFileName().toString()));
@@ -52,6 +61,12 @@ record LoadCommits(SiteLog log, SiteState state) {
     Stopwatch clock = Stopwatch.createStarted();
     Mark staged = log.replica().propose(stage, files, timeoutFor(files)).mark();
     long copiedMillis = clock.elapsed().toMillis();
+    try {
+      onceStaged.run();
+    } catch (Refusal refusal) {
+      drop(loadId);
+      throw refusal;
+    }
     log.siblings().prepare(staged, loadId);
     LOG.info(
         "A load of {} KiB was copied after {} ms and prepared after {} ms",

@@ -9,6 +9,7 @@ import org.halvern.model.Ranges;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.site.proto.Command;
+import org.halvern.site.proto.MergedAway;
 import org.halvern.site.proto.PurgePatients;
 import org.halvern.site.proto.WithdrawalsState;
 import org.halvern.site.state.Contents;
@@ -60,6 +61,7 @@ public final class PatientEraser {
     Withdrawals list = keeper.catchUp();
     PatientTable table = contents.store().patients();
     List<Integer> patients = toErase(table, list);
+    List<MergedAway> mergedAway = contents.sources().merges().intoErased(table, list);
     if (contents.isReplaced()) {
       // The numbers may be those of another history.
       return;
@@ -69,6 +71,7 @@ public final class PatientEraser {
             .setPurge(
                 PurgePatients.newBuilder()
                     .addAllPatients(patients)
+                    .addAllMergedAway(mergedAway)
                     .setErasedInList(list.id().erased())
                     .setThrough(through)));
     if (eraser.isQuiet()) {

@@ -1,0 +1,283 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.halvern.cli.Run;
+import org.halvern.client.QueryRequest;
+import org.halvern.node.Deadline;
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A withdrawal is of a person, whose records a FHIR server may merge before or after it. */
+final class WithdrawnMergesTest {
+  @TempDir private static Path folder;
+  private static InProcessCluster cluster;
+  private static int tests;
+
+  private final String source = "s" + ++tests;
+  private int version;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new InProcessCluster(folder.resolve("cluster"), List.of("a", "b", "c"));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new"})
+  void aMergeWithAHiddenRecordStopsUntilBothAreHidden(String hidden) throws IOException {
+    String other = id(hidden.equals("old") ? "new" : "old");
+    load(twoRecords()).succeeded();
+    run("withdraw", id(hidden));
+    requireStop(load(export(merged("old", "new"))), "withdraw " + other);
+    run("withdraw", other);
+    load(export(merged("old", "new"))).succeeded();
+    assertThat(members()).isEmpty();
+  }
+
+  @Test
+  void aStopNamesLocalIdsAsAnswersDo() throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    run("withdraw", "local:a:" + id("old"));
+    requireStop(load(export(merged("old", "new"))), "withdraw local:a:" + id("new"));
+  }
+
+  @Test
+  void anOverruledMergeStopsOnceAndNoUndoCrossesIt() throws IOException {
+    load(twoRecords()).succeeded();
+    String before = snapshot();
+    run("withdraw", id("old"));
+    load(export(merged("old", "new")), "--yes").succeeded();
+    load(export(merged("old", "new"))).succeeded();
+    run("withdraw", id("new"));
+    run("withdraw", "--undo", id("new"));
+    assertThat(members("--snapshot", before)).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new", "third"})
+  void aWithdrawalAndItsUndoingReachAllMergedRecords(String named) throws IOException {
+    load(twoRecords()).succeeded();
+    String before = snapshot();
+    load(export(merged("old", "new"))).succeeded();
+    load(export(merged("new", "third"), patient("third"))).succeeded();
+    run("withdraw", id(named));
+    assertThat(members()).isEmpty();
+    assertThat(members("--snapshot", before)).isEmpty();
+    load(export(merged("old", "new"))).succeeded();
+
+    run("withdraw", id(named));
+    run("withdraw", "--undo", id(named));
+    assertThat(members()).containsExactly("third");
+    assertThat(members("--snapshot", before)).containsExactly("new", "old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta", "replace", "unload"})
+  void recordsThatWerePartedAreTwoPeopleAgain(String how) throws IOException {
+    load(twoRecords()).succeeded();
+    String before = snapshot();
+    load(export(merged("old", "new"))).succeeded();
+    if (how.equals("unload")) {
+      run("unload", "--site", "a", "--source", source);
+    }
+    (how.equals("delta") ? load(export(patient("old"))) : load(twoRecords(), "--replace"))
+        .succeeded();
+    run("withdraw", "--erase", id("new"));
+    assertThat(members()).containsExactly("old");
+    assertThat(members("--snapshot", before)).containsExactly("old");
+  }
+
+  @Test
+  void anErasureTakesWhatAMergeBroughtFromOlderSnapshotsAndNoMore() throws IOException {
+    load(twoRecords()).succeeded();
+    String fed = "patient,code,time\n%s,FED,2020-01-01\n".formatted(id("old"));
+    run("load", "--site", "a", Files.writeString(folder.resolve("fed.csv"), fed));
+    String before = snapshot();
+    load(export(merged("old", "new"))).succeeded();
+    run("withdraw", "--erase", id("new"));
+    assertThat(stored("--snapshot", before)).singleElement().asString().contains(",FED,");
+    load(export(merged("old", "new"), patient("new"))).succeeded();
+  }
+
+  @Test
+  void aMergeThatRewritesAnErasedRecordsResourcesStops() throws IOException {
+    load(twoRecords()).succeeded();
+    run("withdraw", "--erase", id("old"));
+    Path rewritten = export(merged("old", "new"), result("r1", "new"));
+    requireStop(load(rewritten), "erase " + id("new"));
+    run("withdraw", id("new"));
+    requireStop(load(rewritten), "erase " + id("new"));
+    run("withdraw", "--erase", id("new"));
+    load(rewritten).succeeded();
+    assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  void aMergeIntoAnErasedRecordStops() throws IOException {
+    load(twoRecords()).succeeded();
+    run("withdraw", "--erase", id("new"));
+    requireStop(load(export(merged("old", "new"))), "erase " + id("old"));
+    load(export(patient("old"))).succeeded();
+    assertThat(members()).containsExactly("old");
+  }
+
+  @Test
+  void erasingAMergedAwayIdHidesTheSurvivorAndLeavesTheirEvents() throws IOException {
+    String number = "{'system':'s','value':'7'}";
+    String has = ",'identifier':[" + number + "]";
+    String byNumber =
+        result("r1", "new")
+            .replace(Fhir.subject(id("new")), ",'subject':{'identifier':" + number + "}");
+    load(export(
+            Fhir.patient(id("old"), 1, has + Fhir.mergedInto(id("new"))),
+            Fhir.patient(id("new"), 1, has),
+            byNumber))
+        .succeeded();
+    run("withdraw", "--erase", id("old"));
+    load(export(byNumber.replace("'r1'", "'r2'"))).succeeded();
+    assertThat(stored()).filteredOn(row -> row.contains("2823-3")).hasSize(2);
+    assertThat(members()).isEmpty();
+    run("withdraw", "--undo", id("new"));
+    assertThat(members()).containsExactly("new");
+  }
+
+  @Test
+  void aDealtMergeIsPartedAtEverySite() throws IOException {
+    for (Path export :
+        List.of(twoRecords(), export(merged("old", "new")), export(patient("old")))) {
+      run("load", "--deal", "--source", source, export);
+    }
+    run("withdraw", id("new"));
+    assertThat(members()).containsExactly("old");
+  }
+
+  @Test
+  @KnownBug("shown while the site that merged it was down")
+  void aWithdrawalReachesTheMergesOfASiteThatIsDown() throws IOException, InterruptedException {
+    load(twoRecords()).succeeded();
+    load(export(merged("old", "new"))).succeeded();
+    run(
+        "load",
+        "--site",
+        "b",
+        "--source",
+        source,
+        "--ids",
+        "network",
+        export(patient("old"), result("r", "old")));
+    List<String> meanwhile;
+    var down = cluster.stop("a");
+    try {
+      assertThat(run("withdraw", id("new")).out()).contains("No answer from a.");
+      Run query = cluster.run(List.of("query", "--members", "\"LOINC:2823-3\""));
+      meanwhile = membersIn(query);
+    } finally {
+      cluster.start(down);
+      run("status", "--wait", "30");
+    }
+    Deadline end = Deadline.after(Duration.ofSeconds(60));
+    while (!members().isEmpty() && !end.passed()) {
+      Thread.sleep(100);
+    }
+    assertThat(members()).isEmpty();
+    assertThat(meanwhile).as("shown while the site that merged it was down").isEmpty();
+  }
+
+  @Test
+  @KnownBug("the other claimant's events")
+  void anErasureDoesNotChangeWhichOfTwoClaimsCounts() throws IOException {
+    String claim = Fhir.replacing(id("old"));
+    Path export =
+        export(
+            Fhir.patient(id("first"), 1, claim),
+            Fhir.patient(id("second"), 1, claim),
+            result("r", "old"));
+    load(export).succeeded();
+    run("withdraw", "--erase", id("second"));
+    requireStop(load(export), "erase " + id("old"));
+    load(export, "--yes").succeeded();
+    assertThat(members()).as("the other claimant's events").containsExactly("first");
+  }
+
+  private String id(String record) {
+    return source + "-" + record;
+  }
+
+  private String patient(String record) {
+    return Fhir.patient(id(record), ++version, "");
+  }
+
+  private String merged(String record, String into) {
+    return Fhir.patient(id(record), ++version, Fhir.mergedInto(id(into)));
+  }
+
+  private String result(String id, String record) {
+    return Fhir.potassium(id, ++version, id(record), 4);
+  }
+
+  private Path twoRecords() throws IOException {
+    return export(patient("old"), patient("new"), result("r1", "old"), result("r2", "new"));
+  }
+
+  private static Path export(String... resources) throws IOException {
+    Path export = Files.createTempDirectory(folder, "fhir");
+    Files.writeString(export.resolve("all.ndjson"), Fhir.lines(List.of(resources)));
+    return export;
+  }
+
+  private Run load(Path export, Object... options) {
+    return cluster.run(
+        List.of("load", "--site", "a", "--source", source, export.toString()), options);
+  }
+
+  private static void requireStop(Run load, String advice) {
+    assertThat(load.exitCode()).isEqualTo(2);
+    assertThat(load.out() + load.err()).contains(advice);
+  }
+
+  private static String snapshot() throws IOException {
+    try (var client = cluster.client()) {
+      return client.query(QueryRequest.of("\"*\"")).snapshotId();
+    }
+  }
+
+  private List<String> members(Object... options) {
+    Run query = cluster.run(List.of("query", "--members", "\"LOINC:2823-3\""), options);
+    return membersIn(query.succeeded());
+  }
+
+  private List<String> membersIn(Run query) {
+    return Pattern.compile("\\b" + source + "-([a-z]+)")
+        .matcher(query.out())
+        .results()
+        .map(match -> match.group(1))
+        .sorted()
+        .toList();
+  }
+
+  private List<String> stored(Object... options) {
+    Run export = cluster.run(List.of("export", "--site", "a"), options).succeeded();
+    return export.out().lines().filter(row -> row.contains("," + id(""))).toList();
+  }
+
+  private static Run run(Object... words) {
+    return cluster.run(List.of(), words).succeeded();
+  }
+}

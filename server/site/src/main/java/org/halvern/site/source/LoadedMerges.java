@@ -1,0 +1,198 @@
+package org.halvern.site.source;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.LastRecords;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.Records;
+import org.halvern.formats.source.StandIn;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.model.Withdrawals;
+import org.halvern.site.proto.Merge;
+import org.halvern.site.proto.Source;
+import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.Sources;
+
+/**
+ * The merges that a load makes and undoes. It stops unless the records that it newly merges are all
+ * visible, all hidden or all erased. A merge that the site has stops nothing, since withdrawals
+ * have followed it from then on.
+ */
+public final class LoadedMerges {
+  private static final int MAX_NAMES_SHOWN = 500;
+
+  private final LoadRequest request;
+  private final Function<List<Merge>, Set<ByteString>> shownBesideHidden;
+
+  /** By their record's digest. */
+  private final ImmutableListMultimap<String, Merge> stored;
+
+  /** The digests of merged records of which the load's order says nothing. */
+  private final Set<String> unspoken;
+
+  private final Set<Merge> parted = new HashSet<>();
+  private final List<Merge> takenOver = new ArrayList<>();
+  private final List<Merge> made = new ArrayList<>();
+  private final Map<ByteString, String> names = new HashMap<>();
+  private final Set<ByteString> toErase = new HashSet<>();
+  private final Set<ByteString> toHide;
+
+  /**
+   * @param shownBesideHidden gives the visible records whose counterpart in a merge is hidden
+   */
+  public LoadedMerges(
+      LoadRequest request,
+      Set<Merge> known,
+      Function<List<Merge>, Set<ByteString>> shownBesideHidden) {
+    this.request = request;
+    this.shownBesideHidden = shownBesideHidden;
+    boolean canMerge = request.order().kind() == LoadOrder.Kind.RESOURCES;
+    stored = Multimaps.index(canMerge ? known : Set.of(), Merge::getRecord);
+    unspoken = new HashSet<>(stored.keySet());
+    LastRecords.in(request.order().successors()).forEach(this::note);
+    toHide = shownBesideHidden.apply(made);
+    stopIfUnsettled();
+  }
+
+  private void note(String record, String survivor) {
+    Merge merge =
+        Merge.newBuilder()
+            .setSource(request.name())
+            .setRecord(digestOf(record))
+            .setSurvivor(digestOf(survivor))
+            .setRecordKey(keyOf(record))
+            .setSurvivorKey(keyOf(survivor))
+            .build();
+    unspoken.remove(merge.getRecord());
+    List<Merge> earlier = stored.get(merge.getRecord());
+    earlier.stream()
+        .filter(old -> isOwn(old) && !old.getSurvivor().equals(merge.getSurvivor()))
+        .forEach(parted::add);
+    Optional<Merge> same =
+        earlier.stream().filter(old -> isOwn(old) && isSame(old, merge)).findAny();
+    if (same.isPresent() && !same.get().getSource().equals(request.name())) {
+      parted.add(same.get());
+      takenOver.add(
+          same.get().toBuilder()
+              .setSource(request.name())
+              .addFormerSources(same.get().getSource())
+              .build());
+    } else if (same.isEmpty() && !record.equals(survivor)) {
+      made.add(merge.toBuilder().addAllFormerSources(request.lineage().formerNames()).build());
+      names.put(merge.getRecordKey(), request.patient(record));
+      names.put(merge.getSurvivorKey(), request.patient(survivor));
+      String onTheWay = request.order().successors().getOrDefault(record, record);
+      if (Stream.of(record, onTheWay, survivor).anyMatch(this::isErased)) {
+        Stream.of(record, survivor)
+            .filter(id -> !isErased(id))
+            .map(this::keyOf)
+            .forEach(toErase::add);
+      }
+    }
+  }
+
+  /** Another source that still has rows speaks for its own merges. */
+  private boolean isOwn(Merge merge) {
+    String source = merge.getSource();
+    return source.equals(request.name())
+        || source.equals(request.order().insteadOf())
+        || !Sources.holdsRows(request.sources().getOrDefault(source, Source.getDefaultInstance()));
+  }
+
+  /** A load has no key for a record that was erased, and other keys under other {@code --ids}. */
+  private static boolean isSame(Merge old, Merge sent) {
+    return old.getSurvivor().equals(sent.getSurvivor())
+        && (sent.getRecordKey().isEmpty() || sent.getRecordKey().equals(old.getRecordKey()))
+        && (sent.getSurvivorKey().isEmpty() || sent.getSurvivorKey().equals(old.getSurvivorKey()));
+  }
+
+  private boolean isErased(String id) {
+    return StandIn.isOne(id) || request.withdrawals().erases(request.patient(id));
+  }
+
+  private static String digestOf(String id) {
+    return Records.digest(EventFields.normal(id));
+  }
+
+  private ByteString keyOf(String id) {
+    return StandIn.isOne(id)
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(Withdrawals.keysOf(List.of(request.patient(id))));
+  }
+
+  private boolean isUnsettled(ByteString key) {
+    return toErase.contains(key) || toHide.contains(key);
+  }
+
+  private void stopIfUnsettled() {
+    SortedSet<String> steps =
+        names.keySet().stream()
+            .filter(this::isUnsettled)
+            .map(key -> (toErase.contains(key) ? "erase " : "withdraw ") + names.get(key))
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!steps.isEmpty()) {
+      request.stop(
+          "this export merges records of withdrawn patients with others. Have an admin settle these"
+              + " with 'halvern withdraw', and load again; or have a mistaken merge undone at the"
+              + " server. With --yes, a visible survivor shows whatever the export files under them,"
+              + " and a record that is merged into an erased one loses its events and corrections:\n  "
+              + String.join("\n  ", Iterables.limit(steps, MAX_NAMES_SHOWN))
+              + (steps.size() > MAX_NAMES_SHOWN ? "\n  and more" : ""));
+    }
+  }
+
+  /** A record that has events of its own again is merged no longer. For one thread. */
+  public Difference.Events watching(Difference.Events events) {
+    if (unspoken.isEmpty()) {
+      return events;
+    }
+    return () -> {
+      Event event = events.next();
+      if (event != null
+          && !event.deleted()
+          && event.details().tags().containsKey(Declared.TABLE_TAG)) {
+        String record = Records.digest(event.patient());
+        if (unspoken.remove(record)) {
+          stored.get(record).stream().filter(this::isOwn).forEach(parted::add);
+        }
+      }
+      return event;
+    };
+  }
+
+  /** Once all of the load's events have been watched. */
+  public void describeIn(SourceChange.Builder change) {
+    change.addAllParted(parted).addAllMerges(takenOver);
+    for (Merge merge : made) {
+      boolean isOverruled =
+          isUnsettled(merge.getRecordKey()) || isUnsettled(merge.getSurvivorKey());
+      change.addMerges(merge.toBuilder().setOverruled(isOverruled));
+    }
+  }
+
+  /** For a load that is staged, and whose merges any later withdrawal will therefore follow. */
+  public void requireNoneWithdrawnMeanwhile() {
+    if (!toHide.containsAll(shownBesideHidden.apply(made))) {
+      throw new Refusal(
+          ErrorCode.SOURCE_CHANGED, "a patient whom it merges withdrew meanwhile; send it again");
+    }
+  }
+}

@@ -3,8 +3,8 @@ package org.halvern.gateway;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.halvern.model.Texts;
 import org.halvern.model.Withdrawals;
@@ -23,8 +23,8 @@ final class WithdrawnNamesakes {
   /** Hidden former names of the load's patients, which may be strangers' at other sites. */
   private final Set<String> suspects = new HashSet<>();
 
-  private final SortedSet<String> toHide = new TreeSet<>();
-  private final SortedSet<String> toErase = new TreeSet<>();
+  private final NavigableSet<String> toHide = new TreeSet<>();
+  private final NavigableSet<String> toErase = new TreeSet<>();
 
   /**
    * @param renamesAll whether a source surely changes its ids, so that later parts may follow

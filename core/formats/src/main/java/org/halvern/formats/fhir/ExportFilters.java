@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -60,7 +60,7 @@ record ExportFilters(Map<String, String> notes) {
   }
 
   private static String filterOf(String type, Manifests manifests) {
-    SortedSet<String> filters = new TreeSet<>();
+    NavigableSet<String> filters = new TreeSet<>();
     manifests.requestsFor(type).forEach(request -> filters.add(filterIn(request, type)));
     return filters.isEmpty() || filters.contains("")
         ? NONE
@@ -69,7 +69,7 @@ record ExportFilters(Map<String, String> notes) {
 
   private static String filterIn(String request, String type) {
     List<String> pathAndQuery = Splitter.on('?').limit(2).splitToList(request);
-    SortedSet<String> parts = new TreeSet<>();
+    NavigableSet<String> parts = new TreeSet<>();
     Matcher patients = SOME_PATIENTS.matcher(pathAndQuery.getFirst());
     if (patients.find()) {
       parts.add(patients.group(1));

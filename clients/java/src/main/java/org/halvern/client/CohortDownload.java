@@ -12,19 +12,20 @@ import java.nio.file.Path;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.halvern.model.Draft;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves an exported cohort once it is whole. Each attempt has a draft of its own, since one that
  * was given up may still be writing.
  */
-record CohortDownload(Path zip) implements HttpCalls.Receiver {
-  /** The file could not be written, which no other gateway would mend. */
-  static final class LocalFailure extends UncheckedIOException {
-    private static final long serialVersionUID = 1;
+final class CohortDownload implements HttpCalls.Receiver {
+  private final Path zip;
+  private final Path folder;
+  private volatile @Nullable IOException localFailure;
 
-    LocalFailure(Path folder, IOException cause) {
-      super(new IOException("cannot write to " + folder + ": " + cause.getMessage(), cause));
-    }
+  CohortDownload(Path zip) {
+    this.zip = zip;
+    this.folder = requireNonNull(zip.toAbsolutePath().getParent());
   }
 
   @Override
@@ -32,9 +33,22 @@ record CohortDownload(Path zip) implements HttpCalls.Receiver {
     if (status != 200) {
       return HttpReply.readAnswer(status, body);
     }
-    Path folder = requireNonNull(zip.toAbsolutePath().getParent());
-    try (body;
-        Draft draft = Draft.in(folder)) {
+    try (body) {
+      save(body);
+    }
+    return new HttpReply(status, MissingNode.getInstance());
+  }
+
+  @Override
+  public void rethrowLocalFailure() {
+    IOException failure = localFailure;
+    if (failure != null) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void save(InputStream body) throws IOException {
+    try (Draft draft = Draft.in(folder)) {
       try (OutputStream file = Files.newOutputStream(draft.path())) {
         body.transferTo(file);
       }
@@ -44,8 +58,9 @@ record CohortDownload(Path zip) implements HttpCalls.Receiver {
     } catch (BodyStream.Failure | ZipException ofTheGateway) {
       throw ofTheGateway;
     } catch (IOException e) {
-      throw new LocalFailure(folder, e);
+      // It is kept here, since the JDK may report the closing of the body in its place.
+      localFailure = new IOException("cannot write to " + folder + ": " + e.getMessage(), e);
+      throw e;
     }
-    return new HttpReply(status, MissingNode.getInstance());
   }
 }

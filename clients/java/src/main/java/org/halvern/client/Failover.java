@@ -262,9 +262,6 @@ final class Failover {
       }
       return reply.get();
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof CohortDownload.LocalFailure local) {
-        throw local;
-      }
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } finally {
       reply.cancel(true);

@@ -54,6 +54,9 @@ final class HttpCalls implements AutoCloseable {
   /** Takes a reply of any status. */
   interface Receiver {
     HttpReply receive(int status, InputStream body) throws IOException;
+
+    /** Throws if an attempt failed on this machine, which no other node would mend. */
+    default void rethrowLocalFailure() {}
   }
 
   private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -126,11 +129,13 @@ final class HttpCalls implements AutoCloseable {
                   .timeout(attempt.timeout().plus(attempt.siteWait()).plus(GRACE))
                   .uri(node.resolve(path))
                   .build();
-          HttpReply reply =
-              nodes
-                  .send(
-                      addressed, head -> reader(head, receiver), SILENCE, query.timeout(), untried)
-                  .body();
+          HttpReply reply;
+          try {
+            reply = nodes.send(addressed, head -> reader(head, receiver), SILENCE, query.timeout(), untried).body();
+          } catch (IOException e) {
+            receiver.rethrowLocalFailure();
+            throw e;
+          }
           if (reply.status() / 100 != 2 && !reply.isIncomplete()) {
             attempts.refused();
             throw reply.refusal();

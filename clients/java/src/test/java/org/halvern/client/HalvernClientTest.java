@@ -350,7 +350,7 @@ class HalvernClientTest {
 
   @Test
   void aFileThatCannotBeWrittenIsNoFaultOfTheGateway(@TempDir Path folder) throws IOException {
-    try (var client = client(node(answering(200, EMPTY_ZIP)))) {
+    try (var client = client(node(answering(200, " ".repeat(16 << 20))))) {
       assertThatThrownBy(() -> client.exportCohort(QueryRequest.of("x"), folder.resolve("no/zip")))
           .isInstanceOf(UncheckedIOException.class);
     }

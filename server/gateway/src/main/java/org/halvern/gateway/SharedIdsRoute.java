@@ -50,13 +50,13 @@ final class SharedIdsRoute {
   private static final long MAX_BYTES = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Its two hashes, in sets that double as they grow. */
-  private static final int HEAP_PER_ID = 48;
+  /** Its three hashes, in sets that double as they grow. */
+  private static final int HEAP_PER_ID = 72;
 
   private static final int MAX_PLAIN_DIGITS = 12;
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
-  private record Ids(LongHashSet asWritten, LongHashSet inAnyCase) {}
+  private record Ids(LongHashSet asWritten, LongHashSet inAnyCase, LongHashSet plainNumbers) {}
 
   private final Snapshots snapshots;
   private final Directories directories;
@@ -125,13 +125,16 @@ final class SharedIdsRoute {
 
   private static Ids read(Context request, MemoryBudget.Account account, Consumer<String> each)
       throws IOException {
-    var ids = new Ids(new LongHashSet(), new LongHashSet());
+    var ids = new Ids(new LongHashSet(), new LongHashSet(), new LongHashSet());
     // The bytes count too, since one line may be the whole body.
     var body = RequestBody.open(request, MAX_BYTES, bytes -> account.charge(2L * bytes));
     var lines = new BufferedReader(new InputStreamReader(body, UTF_8));
     for (String id = lines.readLine(); id != null; id = lines.readLine()) {
       account.charge(ids.asWritten.add(hash(id)) ? HEAP_PER_ID : 0);
       ids.inAnyCase.add(hashInAnyCase(id));
+      if (isPlainNumber(id)) {
+        ids.plainNumbers.add(hash(id));
+      }
       each.accept(id);
       if (ids.asWritten.size() > MAX_IDS) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, "ask about at most " + MAX_IDS + " ids at once");
@@ -146,17 +149,26 @@ final class SharedIdsRoute {
     Snapshot snapshot = deadline.await(snapshots.newest(TIMEOUT), "the ledger does not answer");
     Directory directory =
         deadline.await(directories.covering(snapshot, TIMEOUT), "the ledger does not answer");
+    // An unheard site may have any name in the directory, and any number that is new to this site.
+    boolean mayKnowAnyone = snapshot.only(other -> !other.equals(site)).hasUnknownSites();
     int plainNumbers = 0;
     var same = new LongHashSet();
     var inOtherCase = new LongHashSet();
     for (int range = 0; range < Ranges.COUNT; range++) {
-      if (namesakes.isPresent()) {
-        for (int patient : knownAt(site::equals, range, directory).stream().toArray()) {
-          namesakes.get().noteKnown(new String(directory.name(range, patient), UTF_8));
+      BitSet elsewhere = knownAt(other -> !other.equals(site), range, directory);
+      if (namesakes.isPresent() || mayKnowAnyone) {
+        BitSet own = knownAt(site::equals, range, directory);
+        for (int patient : own.stream().toArray()) {
+          String name = new String(directory.name(range, patient), UTF_8);
+          namesakes.ifPresent(found -> found.noteKnown(name));
+          ids.plainNumbers.remove(hash(name));
+        }
+        if (mayKnowAnyone) {
+          own.flip(0, directory.everyone().counts()[range]);
+          elsewhere.or(own);
         }
       }
-      for (int patient :
-          knownAt(other -> !other.equals(site), range, directory).stream().toArray()) {
+      for (int patient : elsewhere.stream().toArray()) {
         String name = new String(directory.name(range, patient), UTF_8);
         long anyCase = hashInAnyCase(name);
         if (ids.inAnyCase.contains(anyCase)) {
@@ -167,6 +179,7 @@ final class SharedIdsRoute {
       }
     }
     inOtherCase.removeAll(same);
+    plainNumbers = Math.max(plainNumbers, mayKnowAnyone ? ids.plainNumbers.size() : 0);
     return ImmutableMap.of(
         "plainNumbers", plainNumbers >= SUSPICIOUS,
         "otherLetterCase", inOtherCase.size() >= SUSPICIOUS);

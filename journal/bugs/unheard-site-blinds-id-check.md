@@ -1,0 +1,10 @@
+# After the ledger restarted, a load joined strangers with a silent site's patients
+
+- **Found by** a model testing the operator's tools.
+- **How it showed.** Site a had persons 1 to 30, and was down while the ledger restarted or was rebuilt. Site b then loaded its own 1 to 30 with exit 0. Once a was back, a complete answer had 30 patients where the truth was 0.
+- **Cause.** A snapshot's directory leaves out a site whose version is unknown. The check of shared ids said "no clash" where it could not tell.
+- **Fix.** While another site is unknown, every name in the directory that the loading site lacks counts as that site's. That keeps the check of letter case. A rebuilt ledger may not have the names at all, so ten new plain numbers also stop the load until it gives `--ids`.
+- **Rejected.** Refusing every load with 503 until the site is back. One dead hospital would then stop the others' loads, though nearly all have said whose their ids are.
+- **Cost.** One stop, in that state, for a source that has never given `--ids`.
+- **Left.** After a rebuild with no backup, another letter case of a silent site's ids cannot be seen. `status` notes it once the site is back.
+- **Test.** `UnheardSiteIdsTest`.

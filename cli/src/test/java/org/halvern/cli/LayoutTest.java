@@ -86,6 +86,18 @@ class LayoutTest {
   }
 
   @Test
+  void aLostSecretIsNotReplacedUnasked() throws Exception {
+    layOut("--sites=a --hosts=db1").succeeded();
+    Object[] bundle = {"bundle", "--dir", folder, "--out", folder.resolve("out")};
+    Run.of(bundle).succeeded();
+    Path secret = new ClusterDirectory(folder).clusterSecretFile();
+    Files.delete(secret);
+
+    assertThat(Run.of(bundle).err()).contains("cluster.secret", "Copy it back");
+    assertThat(secret).doesNotExist();
+  }
+
+  @Test
   void aGatewaysCertificateHasItsAliasesAndASpanThatAppleTakes() throws Exception {
     layOut("--sites=a --hosts=db1").succeeded();
     Path file = folder.resolve("cluster.yaml");

@@ -47,6 +47,14 @@ public final class HostBundles {
     this.source = source;
     this.config = config;
     this.authority = CertificateAuthority.openOrCreate(source, config.id());
+    boolean wasBundled = config.hosts().stream().map(this::statusTokenOf).anyMatch(Files::exists);
+    if (wasBundled && !Files.exists(source.clusterSecretFile())) {
+      throw new ConfigException(
+          source.clusterSecretFile()
+              + " is missing, and withdrawals depend on it. Copy it back from a ledger host. Only if"
+              + " every copy is lost, write a new one with \"openssl rand -hex 32\", and see"
+              + " \"halvern rebuild-ledger --help\"");
+    }
     source.createSecrets();
     forEachHost(
         host -> {

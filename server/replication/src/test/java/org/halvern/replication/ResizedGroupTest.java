@@ -61,6 +61,18 @@ class ResizedGroupTest {
   }
 
   @Test
+  void aLeaderWithAnOldConfigurationUnseatsNobody() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 5, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      List<String> others = group.followers();
+
+      group.network.outdatedGroups.put(leader, List.of(leader, others.get(0), others.get(1)));
+
+      TestGroup.never("it shrinks the group", () -> group.knownMembers(leader).size() == 3);
+    }
+  }
+
+  @Test
   void threeOfFiveCommitWhatAllThreeHaveUntilTheOthersJoin() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String lacking = leaveAWriteOnTwoOfFive(group);

@@ -23,6 +23,9 @@ public final class TestNetwork {
   /** The nodes that the configuration names. */
   volatile List<String> group;
 
+  /** What the configuration names on the hosts of nodes that have missed an edit. */
+  final Map<String, List<String>> outdatedGroups = new ConcurrentHashMap<>();
+
   private final Map<String, Peers.Handler> handlers = new ConcurrentHashMap<>();
   final AtomicLong chunkBytes = new AtomicLong();
   public volatile Predicate<Packet> lost = _ -> false;
@@ -75,7 +78,7 @@ public final class TestNetwork {
       @Override
       public List<String> group() {
         beforeGroupIsRead.run();
-        return group;
+        return outdatedGroups.getOrDefault(node, group);
       }
 
       @Override

@@ -1,6 +1,12 @@
 package org.halvern.replication.ratis;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.halvern.node.Deadline;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * caught up, so a majority of the seats need not be one of the nodes.
  */
 final class Seats {
+  private static final Duration SURVEY_PERIOD = Duration.ofSeconds(1);
 
   /** How much of the log of one term's leader a node without a seat has. */
   private record Copy(long term, long syncedIndex) {}
@@ -33,6 +40,10 @@ final class Seats {
   private final Peers nodes;
   private final ClientId client = ClientId.randomId();
   private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
+  private Deadline nextSurvey = Deadline.now();
+
+  /** The seated nodes that the other replicas do not list either. */
+  private volatile Set<String> removed = Set.of();
 
   Seats(RatisMember member) {
     this.member = member;
@@ -99,7 +110,7 @@ final class Seats {
   /** Starts to add a new member in place of its node's earlier one, once it has caught up. */
   void admit(String newcomer) throws IOException {
     List<RaftPeer> seated = seated();
-    List<RaftPeer> next = new ArrayList<>(configured(seated));
+    List<RaftPeer> next = new ArrayList<>(staying(seated));
     next.removeIf(peer -> nodeOf(peer).equals(MemberIds.node(newcomer)));
     next.add(RaftPeers.of(newcomer));
     // The newcomer sees the outcome in its own log, and asks again if the leader gives up on it.
@@ -109,10 +120,29 @@ final class Seats {
   /** Starts to unseat the nodes that are no longer configured, which count against a majority. */
   void dropRemovedNodes() throws IOException {
     List<RaftPeer> seated = seated();
-    List<RaftPeer> staying = configured(seated);
+    confirmRemovals(seated);
+    List<RaftPeer> staying = staying(seated);
     if (staying.size() < seated.size() && staying.size() >= nodes.majority() && removal.isDone()) {
       removal = change(seated, staying);
     }
+  }
+
+  private void confirmRemovals(List<RaftPeer> seated) {
+    Set<String> unlisted = seated.stream().map(Seats::nodeOf).collect(toCollection(HashSet::new));
+    nodes.group().forEach(unlisted::remove);
+    if (unlisted.isEmpty()) {
+      removed = Set.of();
+    } else if (nextSurvey.passed()) {
+      removed = GroupSurvey.take(nodes, member.standing(), () -> false).removedAmong(unlisted);
+      nextSurvey = Deadline.after(SURVEY_PERIOD);
+    }
+  }
+
+  private List<RaftPeer> staying(List<RaftPeer> peers) {
+    List<String> group = nodes.group();
+    return peers.stream()
+        .filter(peer -> group.contains(nodeOf(peer)) || !removed.contains(nodeOf(peer)))
+        .toList();
   }
 
   private Stream<Long> copiedIndexes() {

@@ -156,6 +156,16 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
     return others > (answers.size() + unheard.size()) / 2;
   }
 
+  /**
+   * Those of some nodes that have surely left the configuration: most of the group has answered,
+   * and nobody lists them. One host's own file proves nothing, since it may have missed an edit.
+   */
+  public Set<String> removedAmong(Set<String> nodes) {
+    Set<String> removed = new HashSet<>(answers.size() > unheard.size() ? nodes : Set.of());
+    answers.forEach(answer -> answer.getConfiguredList().forEach(removed::remove));
+    return removed;
+  }
+
   public boolean showsHistory() {
     return answers.stream().anyMatch(answer -> answer.getLastTerm() > 0);
   }

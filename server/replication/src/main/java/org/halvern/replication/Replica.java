@@ -119,6 +119,9 @@ public interface Replica extends AutoCloseable {
   /** Whether that request, or a higher one, has been met. */
   boolean hasForgotten(long position);
 
+  /** Likewise, and the folder of every backup that began before then has been deleted. */
+  boolean holdsNothingForgotten(long position);
+
   /**
    * Hard-links a checkpoint of everything applied so far into the new folder {@code backup}, for
    * {@code Replicas.restoreBackup}. With no room for that, it names the replica's own files.

@@ -36,7 +36,7 @@ final class LogScrubber implements AutoCloseable {
   /** Has the next step taken now, and returns whether there is none left. */
   boolean hurry() {
     demand.release();
-    return machine.unscrubbedErasures().isEmpty() && replica.hasForgotten(machine.scrubs());
+    return machine.unscrubbedErasures().isEmpty() && replica.holdsNothingForgotten(machine.scrubs());
   }
 
   @Override

@@ -72,11 +72,12 @@ final class Checkpointer {
     }
   }
 
-  boolean hasForgotten(long position) {
+  /** The last request to forget history that is known to have been met. */
+  long forgotten() {
     try {
-      return raftFolder.forgotten() >= position;
+      return raftFolder.forgotten();
     } catch (IOException unread) {
-      return false;
+      return Long.MIN_VALUE;
     }
   }
 

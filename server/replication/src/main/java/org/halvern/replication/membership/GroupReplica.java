@@ -39,6 +39,7 @@ public final class GroupReplica implements Replica {
   private final SupervisorThread thread;
   private final Proposer proposer;
   private final PeerService service;
+  private final RunningBackups backups = new RunningBackups();
 
   /** The term in which this replica was last seen to lead; -1 if it was seen not to. */
   private long announcedTerm = -1;
@@ -190,11 +191,20 @@ public final class GroupReplica implements Replica {
 
   @Override
   public boolean hasForgotten(long position) {
-    return checkpointer.hasForgotten(position);
+    return checkpointer.forgotten() >= position;
+  }
+
+  @Override
+  public boolean holdsNothingForgotten(long position) {
+    return hasForgotten(position) && !backups.anyBefore(position);
   }
 
   @Override
   public Backup backUp(Path backup) {
+    return backups.start(backup, checkpointer.forgotten(), () -> takeBackup(backup));
+  }
+
+  private Backup takeBackup(Path backup) {
     try {
       if (!isServing()) {
         throw new IOException(context.peers().self() + " is not serving");

@@ -7,4 +7,4 @@
 - **Rejected.** Charging the old tables would have kept the gateway alive, but refused a study of an ordinary size for good.
 - **What failed.** At first, curves that could never fit were refused as a passing shortage, and the command tried for 46 s. A request that grows in pieces never asks for more than the whole budget at once. It is now `too_costly` if it runs short while it holds three quarters.
 - **Cost.** A lock for each member and curve; not timed. A query whose curves have more days in all than the gateway has room for, at 128 bytes each in every part, is refused.
-- **Test.** `ManyCurvesTest`. Without the fix its gateway dies in the first case.
+- **Test.** `SmallGatewayTest`. Without the fix its gateway dies in the first case.

@@ -135,7 +135,7 @@ class ArchitectureTest {
   @Test
   void aNodeGetsNoFurtherThreadsOrPools() {
     String owners = "Background|Scheduler|NodeThreads|LateStarts|LongJobs|KeptThreads";
-    String mostlyWaiting = "Node|RpcServer|Transport|SystemClock|Chore";
+    String mostlyWaiting = "Node|RpcServer|Transport|SystemClock|Chore|PublishedTotals";
     String ofQueries =
         "Asker|Merger|SiteQueries|DirectoryFollower|DirectoryBuilder|VocabularyStore";
     String pacedOrUrgent = "StagedLoads|Maintenance|Store";

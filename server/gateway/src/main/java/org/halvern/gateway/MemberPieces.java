@@ -33,8 +33,22 @@ record MemberPieces(Scheduler scheduler) {
 
   private static final int MOST_PIECES_PER_BATCH = 4 * Pipeline.WORKERS;
 
+  /** A name with two times, beyond what they take packed. */
+  private static final int TEXT_PER_MEMBER = 64;
+
   interface Renderer<T> {
     T render(List<Member> members) throws IOException;
+  }
+
+  /** About how much text a client that reads slowly keeps on the heap: two batches. */
+  static long pinnedBytes(Findings findings) {
+    int pieces = piecesOf(findings).size();
+    long all = findings.memberBytes() + TEXT_PER_MEMBER * findings.certain();
+    return pieces == 0 ? 0 : all * Math.min(pieces, 2 * batchSize(pieces)) / pieces;
+  }
+
+  private static int batchSize(int pieces) {
+    return Math.clamp(pieces / LEAST_BATCHES, 1, MOST_PIECES_PER_BATCH);
   }
 
   /** The sink gets the same pieces in the same order at every call. None is empty. */
@@ -47,7 +61,6 @@ record MemberPieces(Scheduler scheduler) {
       return;
     }
     Priority priority = Priority.aged(0, COST_NANOS);
-    int batchSize = Math.clamp(pieces.size() / LEAST_BATCHES, 1, MOST_PIECES_PER_BATCH);
     Pipeline.Sink<List<T>> batchSink =
         batch -> {
           for (T piece : batch) {
@@ -56,7 +69,7 @@ record MemberPieces(Scheduler scheduler) {
         };
     try (var pipeline =
         new Pipeline<>("reply", /* workerCount= */ 1, /* maxSize= */ 1, batchSink)) {
-      for (List<List<MemberBlock>> batch : Iterables.partition(pieces, batchSize)) {
+      for (List<List<MemberBlock>> batch : Iterables.partition(pieces, batchSize(pieces.size()))) {
         // A job for each batch, since one that has run for long turns heavy.
         pipeline.add(1, () -> render(scheduler.job(priority, () -> false), batch, renderer));
       }

@@ -25,6 +25,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.rpc.Failures;
@@ -203,7 +204,8 @@ final class PublishedTotals {
     places.acquireUninterruptibly();
     try {
       Optional<Totals> totals = askAnyReplica(site, version);
-      totals.ifPresent(each -> keep(site, each));
+      // On a virtual thread, a disk that hangs would hold one of the carriers that all requests need.
+      totals.ifPresent(each -> CompletableFuture.runAsync(() -> keep(site, each), task -> NodeThreads.start("totals", task)).join());
       return totals.isPresent();
     } finally {
       places.release();

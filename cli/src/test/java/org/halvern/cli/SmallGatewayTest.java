@@ -1,10 +1,23 @@
 package org.halvern.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -13,8 +26,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Survival curves on a gateway whose heap has no room for a cell for each member and curve. */
-class ManyCurvesTest {
+/** Large answers at a gateway with little heap and few cores. */
+@TestMethodOrder(MethodOrderer.MethodName.class)
+class SmallGatewayTest {
   private static final int PATIENTS = 30_000;
   private static final int CURVES = 100;
 
@@ -36,7 +50,7 @@ class ManyCurvesTest {
     CLUSTER.run("load", "--site=a", CLUSTER.file("a.csv", rows)).succeeded();
     Path layout = CLUSTER.directory().configFile();
     Files.writeString(
-        layout, Files.readString(layout).replace("role: gateway,", "role: gateway, heap: 128m,"));
+        layout, Files.readString(layout).replace("role: gateway,", "role: gateway, heap: 128m, cores: 2,"));
     CLUSTER.run("restart", "--node=gateway-1", "--allow-outage").succeeded();
   }
 
@@ -59,6 +73,33 @@ class ManyCurvesTest {
     assertThat(follow("LONG").json().path("code").asText()).isEqualTo("too_costly");
 
     assertThat(CLUSTER.status("gateway-1").path("pid")).isEqualTo(pid);
+  }
+
+  @Test
+  void readersWhoDoNotReadAreRefusedBeforeTheyFillTheHeap() throws Exception {
+    String rows =
+        IntStream.range(0, 400_000)
+            .mapToObj("q%d,WIDE,2020-01-01\n"::formatted)
+            .collect(joining("", "patient,code,time\n", ""));
+    CLUSTER.run("load", "--site=a", CLUSTER.file("wide.csv", rows)).succeeded();
+    CLUSTER.run("query", "--wait=1m", "\"WIDE\"").succeeded();
+    var request =
+        HttpRequest.newBuilder(CLUSTER.config().url(CLUSTER.node("gateway-1")).resolve("/v1/queries"))
+            .timeout(Duration.ofMinutes(1))
+            .POST(BodyPublishers.ofString("{\"query\": \"\\\"WIDE\\\"\", \"index\": true, \"timeoutMs\": 50000}"));
+    List<InputStream> unread = new ArrayList<>();
+    try (var http = HttpClient.newHttpClient(); var closer = Closer.create()) {
+      for (int reader = 0; reader < 5; reader++) {
+        Run token = CLUSTER.run("token create", "r" + reader, "--role=members").succeeded();
+        request.setHeader("Authorization", "Bearer " + token.out().strip());
+        HttpResponse<InputStream> reply;
+        do {
+          reply = http.send(request.build(), BodyHandlers.ofInputStream());
+          unread.add(closer.register(reply.body()));
+        } while (reply.statusCode() == 200 && unread.size() < 200);
+        assertThat(reply.body()).asString(UTF_8).contains("short_of_memory");
+      }
+    }
   }
 
   private static Run follow(String code) {

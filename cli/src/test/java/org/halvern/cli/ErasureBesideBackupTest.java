@@ -25,7 +25,12 @@ class ErasureBesideBackupTest {
     Random random = new Random(1);
     String rows =
         IntStream.range(0, 300_000)
-            .mapToObj(i -> random.longs(12).mapToObj(Long::toHexString).collect(joining()) + ",p" + i % 100 + ",X,2020-01-01\n")
+            .mapToObj(
+                i ->
+                    random.longs(12).mapToObj(Long::toHexString).collect(joining())
+                        + ",p"
+                        + i % 100
+                        + ",X,2020-01-01\n")
             .collect(joining("", "id,patient,code,time\n", ""));
     CLUSTER.run("load", "--site=a", CLUSTER.file("a.csv", rows)).succeeded();
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.halvern.model.Event;
-import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -21,7 +21,8 @@ class GatewayDiskTest {
   @Test
   void queriesAreAnsweredWhileTheTotalsCannotBeSaved() throws Exception {
     Path layout = CLUSTER.directory().configFile();
-    Files.writeString(layout, Files.readString(layout).replace("role: gateway,", "role: gateway, cores: 2,"));
+    Files.writeString(
+        layout, Files.readString(layout).replace("role: gateway,", "role: gateway, cores: 2,"));
     CLUSTER.run("restart", "--node=gateway-1", "--allow-outage").succeeded();
     for (String site : SITES) {
       // Opening a pipe that nobody reads blocks, as a hung disk does.
@@ -36,7 +37,8 @@ class GatewayDiskTest {
     }
 
     for (int i = 0; i < 10; i++) {
-      assertThat(CLUSTER.run("query", "--json", "\"X\"").succeeded().json().path("count").asInt()).isEqualTo(3);
+      assertThat(CLUSTER.run("query", "--json", "\"X\"").succeeded().json().path("count").asInt())
+          .isEqualTo(3);
       Thread.sleep(500);
     }
   }

@@ -13,17 +13,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Large answers at a gateway with little heap and few cores. */
@@ -50,7 +50,8 @@ class SmallGatewayTest {
     CLUSTER.run("load", "--site=a", CLUSTER.file("a.csv", rows)).succeeded();
     Path layout = CLUSTER.directory().configFile();
     Files.writeString(
-        layout, Files.readString(layout).replace("role: gateway,", "role: gateway, heap: 128m, cores: 2,"));
+        layout,
+        Files.readString(layout).replace("role: gateway,", "role: gateway, heap: 128m, cores: 2,"));
     CLUSTER.run("restart", "--node=gateway-1", "--allow-outage").succeeded();
   }
 
@@ -84,11 +85,15 @@ class SmallGatewayTest {
     CLUSTER.run("load", "--site=a", CLUSTER.file("wide.csv", rows)).succeeded();
     CLUSTER.run("query", "--wait=1m", "\"WIDE\"").succeeded();
     var request =
-        HttpRequest.newBuilder(CLUSTER.config().url(CLUSTER.node("gateway-1")).resolve("/v1/queries"))
+        HttpRequest.newBuilder(
+                CLUSTER.config().url(CLUSTER.node("gateway-1")).resolve("/v1/queries"))
             .timeout(Duration.ofMinutes(1))
-            .POST(BodyPublishers.ofString("{\"query\": \"\\\"WIDE\\\"\", \"index\": true, \"timeoutMs\": 50000}"));
+            .POST(
+                BodyPublishers.ofString(
+                    "{\"query\": \"\\\"WIDE\\\"\", \"index\": true, \"timeoutMs\": 50000}"));
     List<InputStream> unread = new ArrayList<>();
-    try (var http = HttpClient.newHttpClient(); var closer = Closer.create()) {
+    try (var http = HttpClient.newHttpClient();
+        var closer = Closer.create()) {
       for (int reader = 0; reader < 5; reader++) {
         Run token = CLUSTER.run("token create", "r" + reader, "--role=members").succeeded();
         request.setHeader("Authorization", "Bearer " + token.out().strip());

@@ -44,12 +44,14 @@ class UnheardSiteIdsTest {
   }
 
   private static Run load(String site, String idFormat) throws IOException {
-    return CLUSTER.run("load", "--site", site, "--source", "of-" + idFormat.hashCode(), people(idFormat));
+    return CLUSTER.run(
+        "load", "--site", site, "--source", "of-" + idFormat.hashCode(), people(idFormat));
   }
 
   private static Path people(String idFormat) throws IOException {
     Path extract = Files.createTempDirectory(folder, "omop");
-    Files.writeString(extract.resolve("concept.csv"), "concept_id,vocabulary_id,concept_code\n8507,Gender,M\n");
+    Files.writeString(
+        extract.resolve("concept.csv"), "concept_id,vocabulary_id,concept_code\n8507,Gender,M\n");
     Files.writeString(
         extract.resolve("person.csv"),
         IntStream.rangeClosed(1, 30)

@@ -140,7 +140,7 @@ final class PatientIdCheck implements Closeable {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "ten or more of these patient ids are plain numbers that another site has too, or may"
- + " have if it has been down since the ledger restarted. Give --ids"
+              + " have if it has been down since the ledger restarted. Give --ids"
               + " network if they are the network's pseudonyms, and so the same people, or --ids"
               + " local if they are this site's own and must never be joined with another's");
     }

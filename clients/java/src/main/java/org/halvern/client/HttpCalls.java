@@ -131,7 +131,15 @@ final class HttpCalls implements AutoCloseable {
                   .build();
           HttpReply reply;
           try {
-            reply = nodes.send(addressed, head -> reader(head, receiver), SILENCE, query.timeout(), untried).body();
+            reply =
+                nodes
+                    .send(
+                        addressed,
+                        head -> reader(head, receiver),
+                        SILENCE,
+                        query.timeout(),
+                        untried)
+                    .body();
           } catch (IOException e) {
             receiver.rethrowLocalFailure();
             throw e;

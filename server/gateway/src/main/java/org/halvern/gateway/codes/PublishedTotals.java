@@ -25,7 +25,6 @@ import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.node.Deadline;
-import org.halvern.node.work.NodeThreads;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.rpc.Failures;
@@ -35,6 +34,7 @@ import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
 import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.TotalsWanted;
+import org.halvern.node.work.NodeThreads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -204,8 +204,13 @@ final class PublishedTotals {
     places.acquireUninterruptibly();
     try {
       Optional<Totals> totals = askAnyReplica(site, version);
-      // On a virtual thread, a disk that hangs would hold one of the carriers that all requests need.
-      totals.ifPresent(each -> CompletableFuture.runAsync(() -> keep(site, each), task -> NodeThreads.start("totals", task)).join());
+      // On a virtual thread, a disk that hangs would hold one of the carriers that all requests
+      // need.
+      totals.ifPresent(
+          each ->
+              CompletableFuture.runAsync(
+                      () -> keep(site, each), task -> NodeThreads.start("totals", task))
+                  .join());
       return totals.isPresent();
     } finally {
       places.release();

@@ -36,7 +36,8 @@ final class LogScrubber implements AutoCloseable {
   /** Has the next step taken now, and returns whether there is none left. */
   boolean hurry() {
     demand.release();
-    return machine.unscrubbedErasures().isEmpty() && replica.holdsNothingForgotten(machine.scrubs());
+    return machine.unscrubbedErasures().isEmpty()
+        && replica.holdsNothingForgotten(machine.scrubs());
   }
 
   @Override

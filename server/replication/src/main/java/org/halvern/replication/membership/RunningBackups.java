@@ -34,6 +34,8 @@ final class RunningBackups {
   }
 
   private void dropEnded() {
-    positionsAtStart.keySet().removeIf(folder -> !beingLinked.contains(folder) && Files.notExists(folder));
+    positionsAtStart
+        .keySet()
+        .removeIf(folder -> !beingLinked.contains(folder) && Files.notExists(folder));
   }
 }

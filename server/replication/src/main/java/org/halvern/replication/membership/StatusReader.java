@@ -93,6 +93,9 @@ record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obst
             .map(RatisMember::standing)
             .orElseGet(
                 () -> Standing.newBuilder().setKind(kind).setNode(context.peers().self()).build());
-    return standing.toBuilder().setRelease(ThisRelease.NAME).addAllConfigured(context.peers().group()).build();
+    return standing.toBuilder()
+        .setRelease(ThisRelease.NAME)
+        .addAllConfigured(context.peers().group())
+        .build();
   }
 }

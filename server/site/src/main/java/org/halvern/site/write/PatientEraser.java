@@ -107,7 +107,7 @@ public final class PatientEraser {
     WithdrawalsState progress = contents.withdrawals().progress();
     if (!knowsAll
         || progress.getOrderedAt() > progress.getScrubbedThrough()
-        || !log.replica().hasForgotten(progress.getScrubbedAt())) {
+        || !log.replica().holdsNothingForgotten(progress.getScrubbedAt())) {
       return false;
     }
     // The ledger drops the names only once it is told.

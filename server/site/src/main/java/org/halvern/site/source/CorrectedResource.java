@@ -156,17 +156,35 @@ final class CorrectedResource {
   }
 
   private boolean isStranger(LoadRequest request, Original known) {
+    return !keepsPatientOf(known, request) && events.stream().noneMatch(known::saysTheSameAs);
+  }
+
+  /**
+   * An erasure must not cost another patient an event that the server has since filed under them.
+   * Returns the ids of the corrections that it passes over.
+   */
+  List<String> passOverErasedOfOthers(LoadRequest request) {
+    List<Slot> ofOthers =
+        slots.stream()
+            .filter(slot -> slot.correction.isErased())
+            .filter(slot -> slot.original != null && !keepsPatientOf(slot.original, request))
+            .toList();
+    slots.removeAll(ofOthers);
+    return ofOthers.stream().map(slot -> slot.correction.id()).toList();
+  }
+
+  /** Whether the resource is of the person whom the source gave the corrected event to. */
+  private boolean keepsPatientOf(Original known, LoadRequest request) {
     String patient = request.patient(events.getFirst().patient());
     String record = Records.of(events.getFirst());
-    return !known.isOf(patient)
+    return known.isOf(patient)
         // A merge of its patient may have been undone since, or have gone to another.
-        && !known
+        || known
             .record()
             .equals(record.isEmpty() ? Records.digest(events.getFirst().patient()) : record)
-        && events.stream().noneMatch(known::saysTheSameAs)
-        && request.order().successors().keySet().stream()
+        || request.order().successors().keySet().stream()
             .map(request::patient)
-            .noneMatch(merged -> patient.equals(request.successorOf(merged)) && known.isOf(merged));
+            .anyMatch(merged -> patient.equals(request.successorOf(merged)) && known.isOf(merged));
   }
 
   /**

@@ -170,6 +170,7 @@ final class DataSetEvents {
       String resource = naming.of(sent.getFirst().id()).resource();
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       matcher.passOverMoved(moved.taken());
+      matcher.passOverErasedOfOthers(request).forEach(corrections::noteMet);
       Optional<String> rival = corrections.rival(naming);
       if (rival.isPresent()) {
         matcher.requireNoTwin(request, rival.get(), stored.isEmpty());

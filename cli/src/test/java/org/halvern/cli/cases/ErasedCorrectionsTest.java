@@ -1,0 +1,52 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Fhir.mergedInto;
+import static org.halvern.cli.cases.Fhir.patient;
+import static org.halvern.cli.cases.Fhir.potassium;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.corrected;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an erasure leaves of a correction outranks a resource only while that keeps its patient. */
+final class ErasedCorrectionsTest {
+  @Test
+  void aRefiledResultIsStoredAndOneThatWasCorrectedToTheErasedStaysOut(@TempDir Path folder)
+      throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      String misfiled = potassium("misfiled", 1, "p3", 4);
+      load(sites, potassium("refiled", 1, "gone", 61), misfiled);
+      Event wrong = sites.only("gone", POTASSIUM);
+      Event ofP3 = sites.only("p3", POTASSIUM);
+      sites.write(
+          "a",
+          corrected(wrong, wrong.time(), 6.1),
+          corrected(ofP3, ofP3.time(), 4).withPatient("gone"));
+      sites.run("withdraw", "--erase", "gone").succeeded();
+
+      String refiled = potassium("refiled", 2, "p2", 6.1);
+      load(sites, refiled, misfiled);
+      assertThat(sites.with(POTASSIUM)).containsExactly("p2 6.1");
+      Event stored = sites.only("p2", POTASSIUM);
+
+      load(sites, patient("p3", 1, mergedInto("p4")), refiled, misfiled);
+      load(sites, refiled, potassium("misfiled", 2, "p3", 4));
+      assertThat(sites.with(POTASSIUM)).containsExactly("p2 6.1");
+      assertThat(sites.only("p2", POTASSIUM)).isEqualTo(stored);
+
+      sites.write("a", corrected(stored, stored.time(), 5));
+      load(sites, refiled);
+      assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0");
+    }
+  }
+
+  private static void load(Hospitals sites, String... resources) throws IOException {
+    sites.load(sites.folder("all.ndjson", Fhir.lines(List.of(resources)))).succeeded();
+  }
+}

@@ -57,7 +57,7 @@ class CodeSearchTest {
   void aCountsTokenFindsOnlyTextThatManyPatientsHave() throws IOException {
     assertThat(search(counts, "TEXT:")).isEmpty();
     assertThat(search(counts, "NOTE:")).isEmpty();
-    assertThat(search(counts, "rare")).containsExactly("SNOMED:1 fewer than 11 []");
+    assertThat(search(counts, "rare")).containsExactly("SNOMED:1 withheld []");
     assertThat(search(counts, "LAB:"))
         .singleElement()
         .asString()

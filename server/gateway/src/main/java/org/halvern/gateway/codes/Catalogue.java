@@ -32,6 +32,8 @@ final class Catalogue {
       Object events,
       int descendants) {}
 
+  private static final String WITHHELD = "withheld";
+
   final @Nullable VocabularyFile vocabulary;
   private final CodeTable table;
   private final SearchTexts texts;
@@ -92,17 +94,19 @@ final class Catalogue {
 
   Hit hit(String code) {
     Concept concept = concept(code);
-    StoredCode usage = usageAt(placeOf(code));
+    int place = placeOf(code);
+StoredCode usage = usageAt(place);
     if (disclosure.blurs()) {
       usage = usage.withUnitsOf(disclosure.threshold().of(code));
     }
-    Object patients = count(code, "patients", usage.patients());
+    // A code that is rare at every site may have any number of patients in all.
+    Object patients = place < 0 && disclosure.blurs() ? WITHHELD : count(code, "patients", usage.patients());
     return new Hit(
         code,
         concept.name(),
         new TreeSet<>(usage.units().keySet()),
         patients,
-        patients instanceof Long ? count(code, "events", usage.events()) : "withheld",
+        patients instanceof Long ? count(code, "events", usage.events()) : WITHHELD,
         concept.descendants());
   }
 

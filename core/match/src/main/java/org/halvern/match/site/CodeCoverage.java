@@ -52,11 +52,22 @@ final class CodeCoverage {
    * @param shown the ordinals of the patients who count
    */
   static List<Reply.Covered> of(Plan plan, Timelines timelines, long[] shown, Workers workers) {
-    List<CodeCoverage> codes =
-        plan.extras().covered().stream()
-            .map(code -> new CodeCoverage(code, plan, timelines))
-            .toList();
     int[] ordinals = Bits.list(shown, 0);
+    List<Reply.Covered> results = new ArrayList<>();
+    List<CodeCoverage> together = new ArrayList<>();
+    for (Selector code : plan.extras().covered()) {
+      together.add(new CodeCoverage(code, plan, timelines));
+      // The crowds of many codes take much room, so only one such table is held at a time.
+      if (plan.probes().threshold().hidesFew() && !(code instanceof Selector.Code)) {
+        results.addAll(readAll(together, ordinals, workers));
+        together.clear();
+      }
+    }
+    results.addAll(readAll(together, ordinals, workers));
+    return results;
+  }
+
+  private static List<Reply.Covered> readAll(List<CodeCoverage> codes, int[] ordinals, Workers workers) {
     int[] sizes = new int[codes.size()];
     workers.run(
         sizes.length, code -> sizes[code] = codes.get(code).patientsPerTask(ordinals.length));

@@ -78,7 +78,7 @@ final class Analyzer {
       SavedTexts saved,
       AsOf asOf,
       List<CohortReport> reports,
-      boolean readsDate) {
+      SnapshotDate date) {
     Cohort allThatIsRead() {
       return new Query(cohort(), scale, asOf.day(), reports).allThatIsRead();
     }
@@ -93,13 +93,17 @@ final class Analyzer {
   }
 
   static Analysis analyze(String text, SavedTexts saved, int rules, SnapshotDate date) {
+    return analyze(text, saved, new Rules(rules), date, new OpenUnits(Map.of()));
+  }
+
+  static Analysis analyze(String text, SavedTexts saved, Rules rules, SnapshotDate date, OpenUnits units) {
     Shared shared =
         new Shared(
             saved,
-            new Rules(rules),
-            new Origins(),
+rules,
+            new Origins(units),
             new HashMap<>(),
-            new SetSizes(new Rules(rules)),
+            new SetSizes(rules),
             date);
     Attrition rows = new Attrition();
     Analyzer whole = new Analyzer(new QueryTokens(text), shared, rows).analyze();
@@ -113,7 +117,7 @@ final class Analyzer {
         saved,
         whole.asOf,
         whole.reports,
-        date.wasRead());
+        date);
   }
 
   /** Fills in the attrition, and returns the analyzer of the text whose headers hold. */

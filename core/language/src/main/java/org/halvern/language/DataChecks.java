@@ -60,11 +60,8 @@ public final class DataChecks {
   private final boolean readsAbsence;
   private final boolean hasToday;
 
-  private final List<ConceptCount> conceptCounts = new ArrayList<>();
-  private final Map<Integer, UnclearCell> unclearCells = new LinkedHashMap<>();
-
-  /** The probes for counted rows that have their concepts' ids, and that have only codes. */
-  private record ConceptCount(int byId, int byCode) {}
+  private final ConceptChecks concepts;
+  private final OpenUnits openUnits;
 
   private record Compared(Selector.Valued comparison, int probe) {}
 
@@ -81,9 +78,11 @@ public final class DataChecks {
       Multimap<String, Selector> rowsById,
       ListMultimap<String, Selector> writtenTags,
       List<Selector> askedOfTables,
+OpenUnits openUnits,
       Function<Selector, List<Selector>> copies,
       BiFunction<Selector, String, Refusal> refuse) {
     this.refuse = refuse;
+this.openUnits = openUnits;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
     rowsById.forEach((text, rows) -> probesById.put(text, probe(rows)));
     writtenTags.forEach((text, holders) -> probesByTag.add(Map.entry(text, probe(holders))));
@@ -93,8 +92,7 @@ public final class DataChecks {
     readsAbsence = sensitivity.toAbsence();
     List<Selector> events = new ArrayList<>(Selectors.of(query.cohort()));
     hasToday = events.removeIf(Selector.Today.class::isInstance);
-    sensitivity.countedByConcept().forEach(this::addConceptCount);
-    UnclearCell.in(query).forEach(cell -> unclearCells.put(probe(cell.rows()), cell));
+concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(query), this::probe);
     if (!sensitivity.readAsSpans().isEmpty()) {
       notesByProbe.put(
           probe(new Selector.Having(new Selector.AnyOf(sensitivity.readAsSpans()), Trait.NO_END)),
@@ -142,14 +140,6 @@ public final class DataChecks {
       probesOfAnyUnit.add(unitProbes.size());
       unitProbes.add(codes);
     }
-  }
-
-  private void addConceptCount(Selector counted) {
-    Selector byId = new Selector.Measured(counted, new Measure.StandardConcept(true));
-    Selector byCode = new Selector.Measured(counted, new Measure.StandardConcept(false));
-    conceptCounts.add(
-        new ConceptCount(
-            probe(byId), probe(new Selector.Except(byCode, new Selector.Prefix("OMOP:")))));
   }
 
   private void addComparisons(Query query, Function<Selector, List<Selector>> copies) {
@@ -248,7 +238,31 @@ public final class DataChecks {
   }
 
   public Probes probes() {
-    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes), Threshold.ANYONE);
+    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes), Threshold.ANYONE, concepts.kinds());
+  }
+
+  /** Whether some comparison has no unit, either written or chosen. */
+  public boolean lacksUnits() {
+    return unitUses().anyMatch(use -> use.unit() instanceof Selector.Unit.Unstated);
+  }
+
+  private record UnitUse(Selector comparison, Selector.Unit unit, int probe) {}
+
+  private Stream<UnitUse> unitUses() {
+    return Stream.concat(
+        comparisons.stream().map(each -> new UnitUse(each.comparison(), each.comparison().unit(), each.probe())),
+        pairs.stream().map(each -> new UnitUse(each.compared(), each.compared().unit(), each.unitProbe())));
+  }
+
+  /** With those chosen before. The census has passed {@link #checkUnits}. */
+  Map<OpenUnits.Place, Selector.Unit> chooseUnits(Census census) {
+    Map<OpenUnits.Place, Selector.Unit> chosen = new HashMap<>(openUnits.chosen);
+    unitUses()
+        .filter(use -> use.unit() instanceof Selector.Unit.Unstated)
+        .forEach(use -> chosen.put(openUnits.placeOf(use.unit()),
+            census.units(use.probe()).keySet().stream().findFirst()
+                .<Selector.Unit>map(Selector.Unit.Stated::new).orElseGet(Selector.Unit.Any::new)));
+    return chosen;
   }
 
   /** The codes and prefixes, as written, that no site which answered has. */
@@ -274,31 +288,28 @@ public final class DataChecks {
 
   /** Refuses a query that could take one concept for two, or an empty cell for concept 0. */
   public void checkConcepts(Census census) {
-    unclearCells.forEach(
-        (probe, cell) -> {
-          if (census.hasEvents(probe)) {
-            throw cell.refusal();
-          }
-        });
-    if (conceptCounts.stream()
-        .anyMatch(count -> census.hasEvents(count.byId()) && census.hasEvents(count.byCode()))) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          "A count of distinct concepts (IsDistinct, or CODES OF as written) cannot be run exactly, since some of its rows have their concept's id and others only its code. Load again with --replace the OMOP data that release 0.2.0 loaded, and give a corrected row its code as OMOP:concept_id.");
-    }
+    concepts.check(census);
   }
 
   /** Refuses, at its place, a comparison that breaks the {@link UnitRules}. */
   public void checkUnits(Census census, boolean ofAllSites) {
+    unitUses()
+        .filter(use -> openUnits.has(use.unit()) && census.mixesRareUnits(use.probe()))
+        .findFirst()
+        .ifPresent(use -> {
+          throw refuse.apply(use.comparison(),
+              "These values are stored in several units, which are too rare at each site for this token to be told. Write the unit after the number, or bring them into one with CONVERTING.");
+        });
     for (PairChecks pair : pairs) {
-      Optional<String> objection = pair.objection(census, ofAllSites);
+      Optional<String> objection = pair.objection(census, ofAllSites, openUnits);
       if (objection.isPresent()) {
         throw refuse.apply(pair.compared(), objection.get());
       }
     }
     for (Compared compared : comparisons) {
+      Selector.Valued run = compared.comparison();
       UnitRules.objection(
-              compared.comparison(),
+              new Selector.Valued(run.of(), run.comparison(), run.threshold(), openUnits.written(run.unit())),
               census.units(compared.probe()),
               ofAllSites,
               census.isOfManyOnly())
@@ -316,10 +327,11 @@ public final class DataChecks {
         .filter(CharacterErrors::hasCurlyQuote)
         .findFirst()
         .ifPresent(text -> notes.add(CharacterErrors.readAsOneText(text)));
+    unitUses().map(UnitUse::unit).filter(openUnits::has).forEach(unit -> noteChosen(unit, notes));
     for (PairChecks pair : pairs) {
       pair.addNotes(census, notes);
       noteIdleConversions(
-          pair.compared().of(), pair.compared().unit(), census.units(pair.unitProbe()), notes);
+          pair.compared().of(), openUnits.written(pair.compared().unit()), census.units(pair.unitProbe()), notes);
     }
     if (has(census, Trait.MOVED_DATE)) {
       notes.add(
@@ -354,13 +366,9 @@ public final class DataChecks {
       notePassedUnits(compared.comparison(), census.units(compared.probe()), notes);
       noteIdleConversions(
           unitProbes.get(compared.probe()),
-          compared.comparison().unit(),
+openUnits.written(compared.comparison().unit()),
           census.units(compared.probe()),
           notes);
-      if (census.isOfManyOnly() && compared.comparison().unit() instanceof Selector.Unit.Unstated) {
-        notes.add(
-            "This token is not told of units that few patients have, so any values in those are compared as they are. Write the unit after the number to leave them out.");
-      }
     }
     return notes.stream().limit(MOST_NOTES).toList();
   }
@@ -373,6 +381,17 @@ public final class DataChecks {
   /** A site's latest event is one patient's. */
   private Map<String, Long> latestTimes(Census census) {
     return readsAbsence && !census.isOfManyOnly() ? census.latestTimes() : Map.of();
+  }
+
+  private static void noteChosen(Selector.Unit unit, Set<String> notes) {
+    if (unit instanceof Selector.Unit.Stated(String text)) {
+      notes.add(
+          "A comparison that names no unit was made in %s. This token is not told of units that few patients have, and any values in those were left out."
+              .formatted(UnitRules.list(List.of(text))));
+    } else if (unit instanceof Selector.Unit.Any) {
+      notes.add(
+          "A comparison was made in any unit, since its values have none that this token may be told of. Write the unit after the number to compare only those in it.");
+    }
   }
 
   private static void noteMixedUnits(Map<String, String> stored, Set<String> notes) {

@@ -88,7 +88,7 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
 
   private Selector.Unit unit(FilterContext filter) {
     if (filter.unit == null) {
-      return filter.ANY() != null ? new Selector.Unit.Any() : new Selector.Unit.Unstated();
+      return filter.ANY() != null ? new Selector.Unit.Any() : origins.openUnit(filter.getStart());
     }
     String text = rules.composed(Literals.text(filter.unit));
     return rules.areFirst() || asWritten

@@ -25,6 +25,18 @@ final class Origins {
   /** The references that lead to the text being read, from the query's own inwards. */
   private final List<Token> references = new ArrayList<>();
 
+  final OpenUnits openUnits;
+
+  Origins(OpenUnits openUnits) {
+    this.openUnits = openUnits;
+  }
+
+  /** The unit of the comparison that starts here, and names none. */
+  Selector.Unit openUnit(Token at) {
+    String saved = references.isEmpty() ? "" : Literals.text(references.getLast());
+    return openUnits.at(new OpenUnits.Place(saved, at.getStartIndex()));
+  }
+
   /** Reads a saved definition. Whatever stands in it is placed at the query's own reference. */
   <T> T inSaved(Token reference, Supplier<T> reading) {
     references.add(reference);

@@ -17,13 +17,14 @@ import org.halvern.model.query.UnitRules;
  */
 record PairChecks(Selector.Compared compared, int unitProbe, int boundProbe) {
   /** Why it is refused, if it is. These are the {@link UnitRules}, with other advice. */
-  Optional<String> objection(Census census, boolean ofAllSites) {
+  Optional<String> objection(Census census, boolean ofAllSites, OpenUnits open) {
+Selector.Unit written = open.written(compared.unit());
     Map<String, String> stored = census.units(unitProbe);
-    var asFilter = new Selector.Valued(compared.of(), Comparison.EQUAL, 0, compared.unit());
+    var asFilter = new Selector.Valued(compared.of(), Comparison.EQUAL, 0, written);
     return UnitRules.objection(asFilter, stored, ofAllSites, census.isOfManyOnly())
         .map(
             message ->
-                compared.unit() instanceof Selector.Unit.Unstated
+written instanceof Selector.Unit.Unstated
                     ? "%s in several units: %s. Bring them into one with CONVERTING \"this unit\" TO \"that unit\" TIMES its factor, on both sides of ITS VALUE."
                         .formatted(
                             UnitRules.subject(stored.values()), UnitRules.list(stored.keySet()))
@@ -45,10 +46,6 @@ record PairChecks(Selector.Compared compared, int unitProbe, int boundProbe) {
       notes.add(
           "ITS VALUE passed over the values in %s. CONVERTING can bring them into its unit."
               .formatted(UnitRules.list(passed)));
-    }
-    if (census.isOfManyOnly() && compared.unit() instanceof Selector.Unit.Unstated) {
-      notes.add(
-          "This token is not told of units that few patients have, so ITS VALUE compares any values in those as they are.");
     }
   }
 }

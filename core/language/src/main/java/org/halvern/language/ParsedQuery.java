@@ -1,5 +1,6 @@
 package org.halvern.language;
 
+import org.halvern.model.query.Census;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class ParsedQuery {
   private final String text;
   private final Analysis analysis;
+  private final @Nullable Vocabulary expandedBy;
+  private final boolean hasReports;
   private final List<Stage> stages;
   private final List<CohortReport> reports;
   private final Map<String, Selector> writtenCodes = new LinkedHashMap<>();
@@ -52,6 +55,12 @@ public final class ParsedQuery {
   }
 
   private ParsedQuery(String text, Analysis analysis, @Nullable Vocabulary vocabulary) {
+    this(text, analysis, vocabulary, /* hasReports= */ true);
+  }
+
+  private ParsedQuery(String text, Analysis analysis, @Nullable Vocabulary vocabulary, boolean hasReports) {
+    this.expandedBy = vocabulary;
+    this.hasReports = hasReports;
     Flattener flattener = new Flattener(vocabulary, analysis.asWritten(), analysis.rules());
     this.text = text;
     this.analysis = analysis;
@@ -82,11 +91,12 @@ public final class ParsedQuery {
         Suppliers.memoize(
             () ->
                 new DataChecks(
-                    query().with(query().allThatIsRead()),
+                    query().with(queryWith(reports).allThatIsRead()),
                     writtenCodes,
                     rowsById,
                     flattener.tags().holders(),
                     flattener.askedOfTables(),
+analysis.origins().openUnits,
                     analysis.origins().copiesAmong(flattener.filters(), flattener::written),
                     (flat, message) -> analysis.origins().error(flattener.written(flat), message)));
   }
@@ -157,14 +167,51 @@ public final class ParsedQuery {
 
   /** The same, on a snapshot with this date too. A query that reads the date needs this to run. */
   public ParsedQuery onSnapshot(int rules, Optional<LocalDate> date) {
-    return analysis.readsDate()
+    return analysis.date().wasRead()
         ? new ParsedQuery(text, Analyzer.analyze(text, saved(), rules, SnapshotDate.of(date)), null)
         : underRules(rules);
   }
 
   /** It holds {@link Selector.Under} until {@link #expand} has been called. */
   public Query query() {
-    return new Query(stages.getLast().cohort(), analysis.scale(), analysis.asOf().day(), reports);
+    return queryWith(hasReports ? reports : List.of());
+  }
+
+  private Query queryWith(List<CohortReport> some) {
+    return new Query(stages.getLast().cohort(), analysis.scale(), analysis.asOf().day(), some);
+  }
+
+  /** The same cohort, reading and checks, but no report is run. It follows {@link #expand}. */
+  public ParsedQuery withoutReports() {
+    return reports.isEmpty() ? this : new ParsedQuery(text, analysis, expandedBy, /* hasReports= */ false);
+  }
+
+  /** Whether the text has a comparison that names no unit. */
+  public boolean leavesUnitsOpen() {
+    return !analysis.origins().openUnits.isEmpty();
+  }
+
+  /** The same query, in which such comparisons are in the units that the census has for them. */
+  public ParsedQuery inUnitsOf(Census census) {
+    return withUnits(dataChecks().chooseUnits(census));
+  }
+
+  /** The same query, with the units that were chosen for another reading of its text. */
+  public ParsedQuery inUnitsOf(ParsedQuery other) {
+    return withUnits(other.analysis.origins().openUnits.chosen);
+  }
+
+  /** The same query, as it was before any unit was chosen. */
+  public ParsedQuery inUnitsAsWritten() {
+    return withUnits(Map.of());
+  }
+
+  private ParsedQuery withUnits(Map<OpenUnits.Place, Selector.Unit> chosen) {
+    if (chosen.equals(analysis.origins().openUnits.chosen)) {
+      return this;
+    }
+    Analysis other = Analyzer.analyze(text, saved(), analysis.rules(), analysis.date(), new OpenUnits(chosen));
+    return new ParsedQuery(text, other, expandedBy, hasReports);
   }
 
   /** The query in plain words, with every boundary and what happens on a tie. */

@@ -65,7 +65,7 @@ record ValueForms(Filters filters) {
     }
     Selector.Unit unit =
         words.unit == null
-            ? new Selector.Unit.Unstated()
+            ? filters.origins().openUnit(start)
             : new Selector.Unit.Stated(unit(words.unit));
     Selector both =
         new Selector.AnyOf(

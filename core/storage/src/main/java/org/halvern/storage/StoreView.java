@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import org.halvern.model.query.UnitPatients;
 import com.google.common.base.Suppliers;
 import java.time.Instant;
 import java.util.Comparator;
@@ -123,6 +124,11 @@ public final class StoreView implements Timelines, AutoCloseable {
   @Override
   public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
     return new CommonSeries(layers, filterOf(selector), threshold).units();
+  }
+
+  @Override
+  public List<UnitPatients> rareUnits(Selector selector, Threshold threshold) {
+    return new CommonSeries(layers, filterOf(selector), threshold).rareUnits();
   }
 
   /** Reads every live event, so it is for work in the background. */

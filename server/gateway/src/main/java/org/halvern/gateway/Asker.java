@@ -77,6 +77,7 @@ final class Asker {
   private final AtomicBoolean isClaimed = new AtomicBoolean();
 
   private boolean isRefundable = true;
+  private boolean isEarly;
 
   private record Blurring(Disclosure disclosure, long question, int paid) {}
 
@@ -93,14 +94,7 @@ final class Asker {
    * @param query as the snapshot reads it, and expanded
    */
   Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
-    int rows =
-        (request.attrition() ? query.stages().size() : 0)
-            + (request.sites().bySite() ? snapshot.sites().size() : 0)
-            + request.time().rows(query, snapshot)
-            + ReportsWriter.rows(query.query().reports());
-    int weight = Math.max(1, Math.ceilDiv(rows, ROWS_PER_QUERY));
-    UnaryOperator<Plan> adapt = adapter(request, weight, snapshot, deadline);
-    paidSnapshot = snapshot.id();
+    UnaryOperator<Plan> adapt = pay(query, request, snapshot, deadline);
     return planned(
         () ->
             Question.of(
@@ -111,6 +105,37 @@ final class Asker {
                 totals.latest()::eventsPerPatient,
                 plan -> adapt.apply(withTables(plan, query, request))),
         deadline);
+  }
+
+  /** What must be asked before {@link #plan}, if {@link #needsUnitsFor} the query. */
+  Question planUnits(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
+    UnaryOperator<Plan> adapt = pay(query, request, snapshot, deadline);
+    return planned(() -> Question.ofUnits(query, adapt), deadline);
+  }
+
+  /**
+   * No refusal may tell a blurred token of a rare unit, so its comparisons are made in the common
+   * one, which their reading names.
+   */
+  boolean needsUnitsFor(ParsedQuery query) {
+    return Disclosure.blursFor(principal) && query.leavesUnitsOpen();
+  }
+
+  /** As much of the query as is asked for. */
+  ParsedQuery partOf(ParsedQuery query) {
+    return isEarly ? query.withoutReports() : query;
+  }
+
+  private UnaryOperator<Plan> pay(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
+    int rows =
+        (request.attrition() ? query.stages().size() : 0)
+            + (request.sites().bySite() ? snapshot.sites().size() : 0)
+            + request.time().rows(query, snapshot)
+            + ReportsWriter.rows(query.query().reports());
+    int weight = Math.max(1, Math.ceilDiv(rows, ROWS_PER_QUERY));
+    UnaryOperator<Plan> adapt = adapter(request, weight, snapshot, deadline);
+    paidSnapshot = snapshot.id();
+    return adapt;
   }
 
   /** For the count alone, on the snapshot of {@code newSince}. The request has been paid for. */
@@ -135,6 +160,7 @@ final class Asker {
     }
     var early = new Asker(principal, Planner.Output.NONE, totals, keys);
     early.blurring = blurring;
+early.isEarly = true;
     return early;
   }
 

@@ -92,20 +92,39 @@ record Coordinator(
     }
     SavedTexts saved = written == null ? SavedTexts.NONE : written.saved();
     Attempt attempt = begin(request, saved, asker, startNanos);
-    Snapshot snapshot = attempt.found.snapshot();
-    ParsedQuery query = readOn(attempt, written, memory);
+    ParsedQuery query = asker.partOf(readOn(attempt, written, memory));
     request.sites().check(query, attempt.whole);
-    Question question = asker.plan(query, request, snapshot, deadline);
-    Attempt then = attempt.earlier;
-    if (then != null) {
-      Question earlier =
-          asker.planEarlier(
-              onEarlier(() -> readOn(then, written, memory)), request, snapshot, deadline);
-      question = question.since(new Question.Earlier(then.whole.id(), earlier));
-    }
+    Question question =
+        plan(attempt, withUnits(attempt, query, memory, abandoned), then -> onEarlier(() -> readOn(then, written, memory)));
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
     return finish(attempt, question, memory, abandoned);
+  }
+
+  private static Question plan(Attempt attempt, ParsedQuery query, Function<Attempt, ParsedQuery> readEarlier) {
+    Asker asker = attempt.asker;
+    Snapshot snapshot = attempt.found.snapshot();
+    Question question = asker.plan(query, attempt.request, snapshot, attempt.deadline);
+    Attempt then = attempt.earlier;
+    if (then == null) {
+      return question;
+    }
+    ParsedQuery earlier = asker.partOf(readEarlier.apply(then)).inUnitsOf(query);
+    return question.since(
+        new Question.Earlier(then.whole.id(), asker.planEarlier(earlier, attempt.request, snapshot, attempt.deadline)));
+  }
+
+  /** Asks the sites for the units that the query leaves open, if the asker needs those. */
+  private ParsedQuery withUnits(Attempt attempt, ParsedQuery written, MemoryBudget.Account memory, BooleanSupplier abandoned)
+      throws InterruptedException {
+    Asker asker = attempt.asker;
+    ParsedQuery query = written;
+    // Of two equal comparisons, the second may show only once the first has its unit.
+    while (asker.needsUnitsFor(query) && query.dataChecks().lacksUnits()) {
+      Question units = asker.planUnits(query, attempt.request, attempt.found.snapshot(), attempt.deadline);
+      query = query.inUnitsOf(finish(attempt.forUnits(), units, memory, abandoned).census());
+    }
+    return query;
   }
 
   /**
@@ -154,7 +173,14 @@ record Coordinator(
       throws InterruptedException {
     Attempt attempt =
         begin(request.at(earlier.snapshot().id()), earlier.query().saved(), asker, startNanos);
-    return finish(attempt, earlier.question(), memory, abandoned);
+    Question asked = earlier.question();
+    if (!asker.needsUnitsFor(asked.query())) {
+      return finish(attempt, asked, memory, abandoned);
+    }
+    // The site that was missing may be the one at which a unit is common.
+    ParsedQuery query = withUnits(attempt, asked.query().inUnitsAsWritten(), memory, abandoned);
+    Question question = plan(attempt, query, _ -> Objects.requireNonNull(asked.earlier()).question().query());
+    return finish(attempt, question, memory, abandoned);
   }
 
   /** One try at a request, once it has its snapshot and that of {@code newSince}. */
@@ -172,6 +198,12 @@ record Coordinator(
       return whole.directory().withdrawals();
     }
 
+    /** A silent site must leave time for the query itself. */
+    Attempt forUnits() {
+      Deadline half = Deadline.after(deadline.left().dividedBy(2));
+      return new Attempt(request, asker, startNanos, half, found, whole, directory, snapshotNanos, null);
+    }
+
     Setting setting(Question question, long salt) {
       return new Setting(
           question.plan(),
@@ -180,9 +212,8 @@ record Coordinator(
           found.snapshot(),
           directory,
           new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS),
-          earlier == null
-              ? null
-              : earlier.setting(Objects.requireNonNull(question.earlier()).question(), salt));
+          earlier != null && question.earlier() instanceof Question.Earlier then
+              ? earlier.setting(then.question(), salt) : null);
     }
   }
 

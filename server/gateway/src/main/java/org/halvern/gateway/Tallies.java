@@ -15,7 +15,7 @@ import org.halvern.model.query.Query;
 
 /** An answer's counts, each with what fixes its noise. Only a blurred answer has fingerprints. */
 final class Tallies {
-  /** A new vocabulary changes what a query expands to, and must not draw its noise again. */
+  /** Neither a new vocabulary nor a unit that becomes common may draw a query's noise again. */
   private final ParsedQuery query;
 
   private final Findings findings;
@@ -32,7 +32,7 @@ final class Tallies {
   Tallies(QueryResult answer) {
     since = answer.question().earlier() == null ? "" : String.join(" since ", answer.snapshotIds());
     findings = answer.findings();
-    query = findings.fingerprints().isEmpty() ? answer.query() : answer.query().unexpanded();
+    query = findings.fingerprints().isEmpty() ? answer.query() : answer.query().unexpanded().inUnitsAsWritten();
     stages = findings.stageCounts().size();
     Set<String> chosen = answer.snapshot().sites().keySet();
     sites = chosen.equals(answer.whole().sites().keySet()) ? Set.of() : chosen;

@@ -1,5 +1,7 @@
 package org.halvern.match.site;
 
+import java.util.List;
+import org.halvern.model.query.UnitPatients;
 import java.util.Map;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
@@ -69,6 +71,11 @@ record DerivedTimelines(Timelines store, long asOf) implements Timelines {
   @Override
   public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
     return store.commonUnits(selector, threshold);
+  }
+
+  @Override
+  public List<UnitPatients> rareUnits(Selector selector, Threshold threshold) {
+    return store.rareUnits(selector, threshold);
   }
 
   @Override

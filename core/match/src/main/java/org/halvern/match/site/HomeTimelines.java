@@ -1,5 +1,7 @@
 package org.halvern.match.site;
 
+import org.halvern.model.Units;
+import org.halvern.model.query.UnitPatients;
 import com.google.common.collect.Comparators;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +43,18 @@ record HomeTimelines(String site, Timelines store) implements Timelines {
   @Override
   public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
     return converted(selector, stored -> store.commonUnits(stored, threshold));
+  }
+
+  @Override
+  public List<UnitPatients> rareUnits(Selector selector, Threshold threshold) {
+    return sourcesOf(selector).stream()
+        .flatMap(source -> store.rareUnits(source.stored(), threshold).stream()
+            .map(rare -> Map.entry(rare, Units.canonical(new Scaling(rare.unit(), source.conversions()).unit))))
+        // A code that is written twice must not count twice, or one patient could pass for many.
+        .distinct()
+        .map(each -> new UnitPatients(each.getKey().code(), each.getValue(), each.getKey().patients()))
+        .limit(MOST_RARE_UNITS)
+        .toList();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.halvern.match.site;
 
+import org.halvern.match.wire.Bits;
+import java.util.BitSet;
 import static org.halvern.model.Times.FOREVER;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -26,11 +28,15 @@ final class Probing {
 
   private Probing() {}
 
+  /**
+   * @param stored the same events, with those that AS OF hides
+   */
   static Reply.Probed answer(
       Plan plan,
       Request request,
       Scope scope,
       Timelines timelines,
+      Timelines stored,
       boolean hasEarlierDataSets,
       Workers workers) {
     Probes probes = plan.probes();
@@ -39,6 +45,7 @@ final class Probing {
     int count = asked.size() + (request.census() ? probes.units().size() : 0);
     boolean[] found = new boolean[asked.size()];
     Queue<Reply.StoredUnit> units = new ConcurrentLinkedDeque<>();
+    Queue<Reply.RareUnit> rareUnits = new ConcurrentLinkedDeque<>();
     workers.run(
         Math.ceilDiv(count, PROBES_PER_TASK),
         task -> {
@@ -50,8 +57,12 @@ final class Probing {
               found[i] = isFound(probes.events().get(asked.get(i)), probes.threshold(), timelines);
             } else {
               int probe = i - asked.size();
-              unitsOf(probes.units().get(probe), probes.threshold(), timelines)
-                  .forEach((unit, code) -> units.add(new Reply.StoredUnit(probe, unit, code)));
+              Selector values = probes.units().get(probe);
+              Map<String, String> told = unitsOf(values, probes.threshold(), timelines);
+              told.forEach((unit, code) -> units.add(new Reply.StoredUnit(probe, unit, code)));
+              if (told.isEmpty() && probes.threshold().hidesFew()) {
+                timelines.rareUnits(values, probes.threshold()).forEach(rare -> rareUnits.add(new Reply.RareUnit(probe, rare)));
+              }
             }
           }
         });
@@ -62,7 +73,25 @@ final class Probing {
         request.census() && !plan.extras().covered().isEmpty()
             ? CodeCoverage.of(plan, timelines, scope.wholeSiteWithout(request.withdrawn()), workers)
             : List.of(),
-        hasEarlierDataSets);
+        hasEarlierDataSets,
+        request.census() && probes.threshold().hidesFew() && !probes.kinds().isEmpty()
+            ? patientsWith(probes.kinds(), stored, scope.wholeSiteWithout(request.withdrawn()), workers)
+            : List.of(), List.copyOf(rareUnits));
+  }
+
+  private static List<Integer> patientsWith(List<Selector> kinds, Timelines stored, long[] shown, Workers workers) {
+    int end = BitSet.valueOf(shown).length();
+    int[] patients = new int[kinds.size()];
+    workers.run(
+        patients.length,
+        kind -> {
+          if (end > 0 && isFound(kinds.get(kind), Threshold.ANYONE, stored)) {
+            long[] holders = new long[shown.length];
+            stored.select(kinds.get(kind)).markPatients(0, end, holders);
+            patients[kind] = BitSet.valueOf(Bits.and(holders, shown)).cardinality();
+          }
+        });
+    return IntStream.of(patients).boxed().toList();
   }
 
   private static boolean isFound(Selector probe, Threshold threshold, Timelines timelines) {

@@ -1,5 +1,8 @@
 package org.halvern.match.wire;
 
+import org.halvern.model.query.UnitPatients;
+import org.halvern.model.query.AddedIn;
+import java.util.Objects;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.List;
@@ -42,15 +45,21 @@ public record Reply(
    * @param latestTime rounded down to a day
    * @param coverage with a census, one for each code that the plan covers
    * @param hasEarlierDataSets with a census, whether some may be as an earlier release read them
+   * @param patientsByKind with a census that hides few, one for each kind that the plan probes
    */
   public record Probed(
       List<Integer> found,
       List<StoredUnit> units,
       long latestTime,
       List<Covered> coverage,
-      boolean hasEarlierDataSets) {
+      boolean hasEarlierDataSets, @AddedIn(8) List<Integer> patientsByKind, @AddedIn(8) List<RareUnit> rareUnits) {
     public static final Probed NOTHING =
-        new Probed(List.of(), List.of(), -FOREVER, List.of(), false);
+        new Probed(List.of(), List.of(), -FOREVER, List.of(), false, List.of(), List.of());
+
+    public Probed {
+      patientsByKind = Objects.requireNonNullElse(patientsByKind, List.of());
+rareUnits = Objects.requireNonNullElse(rareUnits, List.of());
+    }
   }
 
   /**
@@ -60,4 +69,7 @@ public record Reply(
   public record Covered(long patients, long fingerprint, int firstMonth, int lastMonth) {}
 
   public record StoredUnit(int probe, String unit, String code) {}
+
+  /** Of a probe that has no common unit at the site. No token is shown it. */
+  public record RareUnit(int probe, UnitPatients held) {}
 }

@@ -1,5 +1,8 @@
 package org.halvern.model.query;
 
+import org.halvern.model.Units;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -15,11 +18,16 @@ public final class Census {
   private final Map<String, Long> latestTimes = new TreeMap<>();
 
   private final int eventProbes;
-  private final boolean ofManyOnly;
+  private final Threshold threshold;
+  private final long[] patientsByKind;
+  private final Multiset<Series> patientsByRareSeries = HashMultiset.create();
+
+  private record Series(int probe, String code, String unit) {}
 
   public Census(Probes probes) {
     eventProbes = probes.events().size();
-    ofManyOnly = probes.threshold().hidesFew();
+    threshold = probes.threshold();
+    patientsByKind = new long[probes.kinds().size()];
     probes.units().forEach(_ -> units.add(new TreeMap<>()));
   }
 
@@ -31,9 +39,35 @@ public final class Census {
     units.get(probe).merge(unit, code, (one, other) -> one.compareTo(other) <= 0 ? one : other);
   }
 
+  public void addRareUnit(int probe, UnitPatients rare) {
+    patientsByRareSeries.add(new Series(probe, rare.code(), Units.canonical(rare.unit())), rare.patients());
+  }
+
+  /**
+   * Whether no unit is common at any site, though several are in the network as a whole. Each code
+   * counts by itself, or the difference between two lists could be one patient.
+   */
+  public boolean mixesRareUnits(int probe) {
+    return units(probe).isEmpty()
+        && patientsByRareSeries.elementSet().stream()
+            .filter(series -> series.probe == probe && patientsByRareSeries.count(series) >= threshold.of(series.code))
+            .map(Series::unit).distinct().count() > 1;
+  }
+
+  /** Adds one site's patients with each of the {@link Probes#kinds}. */
+  public void addKinds(List<Integer> patients) {
+    for (int kind = 0; kind < patients.size(); kind++) {
+      patientsByKind[kind] += patients.get(kind);
+    }
+  }
+
+  public boolean hasKind(int kind) {
+    return kind < patientsByKind.length && patientsByKind[kind] >= threshold.ofKinds();
+  }
+
   /** Whether it leaves out what only a few patients have. */
   public boolean isOfManyOnly() {
-    return ofManyOnly;
+    return threshold.hidesFew();
   }
 
   public void addLatestTime(String site, long time) {

@@ -1,5 +1,6 @@
 package org.halvern.model.query;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,9 +10,19 @@ import java.util.Optional;
  * @param events for each of these, whether it accepts any event
  * @param units for each of these, the units of its values
  * @param threshold if it hides few, only what that many patients have under one code counts
+ * @param kinds if it hides few, for each of these, how many patients have it. They are ways in
+ *     which rows were recorded, and name nothing that a query chooses, so they tell of no code.
  */
-public record Probes(List<Selector> events, List<Selector> units, Threshold threshold) {
-  public static final Probes NONE = new Probes(List.of(), List.of(), Threshold.ANYONE);
+public record Probes(List<Selector> events, List<Selector> units, Threshold threshold, @AddedIn(8) List<Selector> kinds) {
+  public static final Probes NONE = new Probes(List.of(), List.of(), Threshold.ANYONE, List.of());
+
+  public Probes {
+    kinds = Objects.requireNonNullElse(kinds, List.of());
+  }
+
+  public Probes ofUnitsAlone() {
+    return new Probes(List.of(), units, threshold, List.of());
+  }
 
   /**
    * A probe for events in which a tag is no number.

@@ -15,6 +15,14 @@ public record Threshold(int least, int spread, long secret) {
     return least > 1;
   }
 
+  /**
+   * How many patients of the whole network must have one of the {@link Probes#kinds}. It is low,
+   * since fewer than this may be miscounted.
+   */
+  int ofKinds() {
+    return new Threshold(2, 2, secret).of("");
+  }
+
   public int of(String code) {
     long hash = Hashing.sipHash24(secret, ~secret).hashUnencodedChars(code).asLong();
     return least + Math.floorMod(hash, spread + 1);

@@ -1,5 +1,7 @@
 package org.halvern.storage.read;
 
+import com.google.common.collect.PeekingIterator;
+import org.halvern.model.query.UnitPatients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterators;
@@ -38,12 +40,34 @@ public record CommonSeries(VersionLayers layers, CodeFilter selector, Threshold 
     return firstCodes(/* byUnit= */ true, Timelines.MOST_UNITS);
   }
 
-  /** By unit, which is "" for every row unless {@code byUnit}. */
-  private Map<String, String> firstCodes(boolean byUnit, int most) {
+  /** See {@link Timelines#rareUnits}. */
+  public List<UnitPatients> rareUnits() {
+    List<UnitPatients> rare = new ArrayList<>();
+    PeekingIterator<Part> parts = sortedParts(/* byUnit= */ true);
+    while (rare.size() < Timelines.MOST_RARE_UNITS && parts.hasNext()) {
+      Cancellation.check();
+      CodeListing.Key key = parts.peek().key;
+      Set<Integer> patients = new HashSet<>();
+      while (parts.hasNext() && parts.peek().key.equals(key)) {
+        parts.next().addPatients.accept(patients);
+      }
+      if (!patients.isEmpty()) {
+        rare.add(new UnitPatients(key.code(), key.unit(), patients.size()));
+      }
+    }
+    return rare;
+  }
+
+  private PeekingIterator<Part> sortedParts(boolean byUnit) {
     List<Iterator<Part>> sources = new ArrayList<>();
     layers.tails.forEach(tail -> sources.add(partsOf(tail, byUnit)));
     layers.segments.forEach(view -> sources.add(partsOf(view, byUnit)));
-    Iterator<Part> parts = Iterators.mergeSorted(sources, Comparator.comparing(Part::key));
+    return Iterators.peekingIterator(Iterators.mergeSorted(sources, Comparator.comparing(Part::key)));
+  }
+
+  /** By unit, which is "" for every row unless {@code byUnit}. */
+  private Map<String, String> firstCodes(boolean byUnit, int most) {
+    Iterator<Part> parts = sortedParts(byUnit);
     Map<String, String> codes = new HashMap<>();
     Set<Integer> patients = new HashSet<>();
     var key = new CodeListing.Key("", "");

@@ -27,10 +27,16 @@ public final class BlurredProbes {
     return new Probes(
         probes.events().stream().map(blurred::events).toList(),
         probes.units().stream().map(BareCodes.keepingConversions()::of).toList(),
-        threshold);
+        threshold,
+probes.kinds());
   }
 
   private Selector events(Selector probe) {
+    // This exception is no filter of the query: a row whose code is its concept's id is sound.
+    if (probe instanceof Selector.Except(Selector.Measured rows, Selector ids)
+        && rows.measure() instanceof Measure.StandardConcept) {
+      return new Selector.Except(events(rows), ids);
+    }
     return Probes.LackingTag.in(probe)
         .map(
             tag ->

@@ -31,7 +31,7 @@ final class QueryAttempts {
 
   QueryRequest next() {
     Duration least = query.timeout().dividedBy(8).plusMillis(1);
-    QueryRequest next = query.withWait(waitEnd.left());
+    QueryRequest next = query.siteWait().isZero() ? query : query.withWait(waitEnd.left());
     return refused ? next.withTimeout(Comparators.max(deadline.left(), least)) : next;
   }
 }

@@ -1,12 +1,12 @@
 package org.halvern.cli;
 
-import org.halvern.client.HalvernClient;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.stream.IntStream;
+import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,9 @@ class RareAtEachSiteTest {
   }
 
   private static String rows(String site, int patients, String rest) {
-    return IntStream.range(0, patients).mapToObj(i -> site + i + "," + rest + "\n").collect(joining());
+    return IntStream.range(0, patients)
+        .mapToObj(i -> site + i + "," + rest + "\n")
+        .collect(joining());
   }
 
   private static JsonNode blurred(String query) {
@@ -80,7 +82,10 @@ class RareAtEachSiteTest {
   void unitsThatAreMixedOnlyOverTheNetworkAreRefusedUnnamed() {
     assertThat(refusal("'RARE_MIXED' < 70")).contains("several units").doesNotContain("mmol", "mg");
     assertThat(blurred("'RARE_MIXED' < 70 'mmol/L'").get("count").asInt()).isBetween(38, 62);
-    assertThat(blurred("'RARE_MIXED' CONVERTING 'mmol/L' TO 'mg/dL' TIMES 18 < 70").get("count").asText())
+    assertThat(
+            blurred("'RARE_MIXED' CONVERTING 'mmol/L' TO 'mg/dL' TIMES 18 < 70")
+                .get("count")
+                .asText())
         .isEqualTo("fewer than 11");
   }
 
@@ -89,7 +94,12 @@ class RareAtEachSiteTest {
     JsonNode answer = blurred("'RARE' < 70");
     assertThat(answer.get("count").asInt()).isBetween(38, 62);
     assertThat(answer.get("reading").asText()).contains("in any unit");
-    assertThat(blurred("'RARE' AND NOT ITS VALUE >= 2 TIMES 'RARE' WITHIN 7 DAYS BEFORE IT AT THE SAME SITE").get("count").asInt()).isBetween(38, 62);
+    assertThat(
+            blurred(
+                    "'RARE' AND NOT ITS VALUE >= 2 TIMES 'RARE' WITHIN 7 DAYS BEFORE IT AT THE SAME SITE")
+                .get("count")
+                .asInt())
+        .isBetween(38, 62);
   }
 
   @Test
@@ -101,9 +111,14 @@ class RareAtEachSiteTest {
   @Test
   void rowsWithoutIdsAreRefusedWhicheverCodesAreAskedFor() {
     for (String code : new String[] {"'C:*'", "'ABSENT'"}) {
-      assertThat(refusal("AS WRITTEN; %s AND AT LEAST 2 CODES OF %s EVER AFTER IT".formatted(code, code)))
+      assertThat(
+              refusal(
+                  "AS WRITTEN; %s AND AT LEAST 2 CODES OF %s EVER AFTER IT".formatted(code, code)))
           .contains("distinct concepts");
-      assertThat(refusal("AS WRITTEN; %s WITH 'table=condition_occurrence' WITH 'empty_type=no'".formatted(code)))
+      assertThat(
+              refusal(
+                  "AS WRITTEN; %s WITH 'table=condition_occurrence' WITH 'empty_type=no'"
+                      .formatted(code)))
           .contains("tells concept 0");
     }
   }
@@ -114,11 +129,13 @@ class RareAtEachSiteTest {
         QueryRequest.of(
             "BY DAY; \"RARE\" LASTING UNTIL 30 DAYS AFTER IT; REPORT TIME TO \"GLUCOSE\" CALLED \"g\";");
     String secret = CLUSTER.run("token create", "lister", "--role=members").succeeded().out();
-    try (var client = HalvernClient.forCluster(CLUSTER.directory(), CLUSTER.config(), secret.strip())) {
-    JsonNode whole = client.query(study.with("runId", "r")).body();
-    JsonNode early = client.query(study.with("countOf", "r")).body();
-    assertThat(whole.has("reports")).isTrue();
-    assertThat(early.has("reports")).isFalse();
-    assertThat(early.get("count").asInt()).isEqualTo(50);}
+    try (var client =
+        HalvernClient.forCluster(CLUSTER.directory(), CLUSTER.config(), secret.strip())) {
+      JsonNode whole = client.query(study.with("runId", "r")).body();
+      JsonNode early = client.query(study.with("countOf", "r")).body();
+      assertThat(whole.has("reports")).isTrue();
+      assertThat(early.has("reports")).isFalse();
+      assertThat(early.get("count").asInt()).isEqualTo(50);
+    }
   }
 }

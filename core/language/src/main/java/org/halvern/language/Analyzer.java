@@ -96,15 +96,10 @@ final class Analyzer {
     return analyze(text, saved, new Rules(rules), date, new OpenUnits(Map.of()));
   }
 
-  static Analysis analyze(String text, SavedTexts saved, Rules rules, SnapshotDate date, OpenUnits units) {
+  static Analysis analyze(
+      String text, SavedTexts saved, Rules rules, SnapshotDate date, OpenUnits units) {
     Shared shared =
-        new Shared(
-            saved,
-rules,
-            new Origins(units),
-            new HashMap<>(),
-            new SetSizes(rules),
-            date);
+        new Shared(saved, rules, new Origins(units), new HashMap<>(), new SetSizes(rules), date);
     Attrition rows = new Attrition();
     Analyzer whole = new Analyzer(new QueryTokens(text), shared, rows).analyze();
     Filters filters = whole.filters;

@@ -48,7 +48,8 @@ final class ConceptChecks {
 
   private static Selector byCode(Selector rows) {
     return new Selector.Except(
-        new Selector.Measured(rows, new Measure.StandardConcept(false)), new Selector.Prefix("OMOP:"));
+        new Selector.Measured(rows, new Measure.StandardConcept(false)),
+        new Selector.Prefix("OMOP:"));
   }
 
   private int kind(Selector rows) {
@@ -71,7 +72,9 @@ final class ConceptChecks {
           }
         });
     if (counts.stream().anyMatch(count -> count.byId.areIn(census) && count.byCode.areIn(census))) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, "A count of distinct concepts (IsDistinct, or CODES OF as written) cannot be run exactly, since some of its rows have their concept's id and others only its code. Load again with --replace the OMOP data that release 0.2.0 loaded, and give a corrected row its code as OMOP:concept_id.");
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "A count of distinct concepts (IsDistinct, or CODES OF as written) cannot be run exactly, since some of its rows have their concept's id and others only its code. Load again with --replace the OMOP data that release 0.2.0 loaded, and give a corrected row its code as OMOP:concept_id.");
     }
   }
 }

@@ -78,11 +78,11 @@ public final class DataChecks {
       Multimap<String, Selector> rowsById,
       ListMultimap<String, Selector> writtenTags,
       List<Selector> askedOfTables,
-OpenUnits openUnits,
+      OpenUnits openUnits,
       Function<Selector, List<Selector>> copies,
       BiFunction<Selector, String, Refusal> refuse) {
     this.refuse = refuse;
-this.openUnits = openUnits;
+    this.openUnits = openUnits;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
     rowsById.forEach((text, rows) -> probesById.put(text, probe(rows)));
     writtenTags.forEach((text, holders) -> probesByTag.add(Map.entry(text, probe(holders))));
@@ -92,7 +92,8 @@ this.openUnits = openUnits;
     readsAbsence = sensitivity.toAbsence();
     List<Selector> events = new ArrayList<>(Selectors.of(query.cohort()));
     hasToday = events.removeIf(Selector.Today.class::isInstance);
-concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(query), this::probe);
+    concepts =
+        new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(query), this::probe);
     if (!sensitivity.readAsSpans().isEmpty()) {
       notesByProbe.put(
           probe(new Selector.Having(new Selector.AnyOf(sensitivity.readAsSpans()), Trait.NO_END)),
@@ -238,7 +239,8 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
   }
 
   public Probes probes() {
-    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes), Threshold.ANYONE, concepts.kinds());
+    return new Probes(
+        List.copyOf(eventProbes), List.copyOf(unitProbes), Threshold.ANYONE, concepts.kinds());
   }
 
   /** Whether some comparison has no unit, either written or chosen. */
@@ -250,8 +252,10 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
 
   private Stream<UnitUse> unitUses() {
     return Stream.concat(
-        comparisons.stream().map(each -> new UnitUse(each.comparison(), each.comparison().unit(), each.probe())),
-        pairs.stream().map(each -> new UnitUse(each.compared(), each.compared().unit(), each.unitProbe())));
+        comparisons.stream()
+            .map(each -> new UnitUse(each.comparison(), each.comparison().unit(), each.probe())),
+        pairs.stream()
+            .map(each -> new UnitUse(each.compared(), each.compared().unit(), each.unitProbe())));
   }
 
   /** With those chosen before. The census has passed {@link #checkUnits}. */
@@ -259,9 +263,14 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
     Map<OpenUnits.Place, Selector.Unit> chosen = new HashMap<>(openUnits.chosen);
     unitUses()
         .filter(use -> use.unit() instanceof Selector.Unit.Unstated)
-        .forEach(use -> chosen.put(openUnits.placeOf(use.unit()),
-            census.units(use.probe()).keySet().stream().findFirst()
-                .<Selector.Unit>map(Selector.Unit.Stated::new).orElseGet(Selector.Unit.Any::new)));
+        .forEach(
+            use ->
+                chosen.put(
+                    openUnits.placeOf(use.unit()),
+                    census.units(use.probe()).keySet().stream()
+                        .findFirst()
+                        .<Selector.Unit>map(Selector.Unit.Stated::new)
+                        .orElseGet(Selector.Unit.Any::new)));
     return chosen;
   }
 
@@ -296,10 +305,12 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
     unitUses()
         .filter(use -> openUnits.has(use.unit()) && census.mixesRareUnits(use.probe()))
         .findFirst()
-        .ifPresent(use -> {
-          throw refuse.apply(use.comparison(),
-              "These values are stored in several units, which are too rare at each site for this token to be told. Write the unit after the number, or bring them into one with CONVERTING.");
-        });
+        .ifPresent(
+            use -> {
+              throw refuse.apply(
+                  use.comparison(),
+                  "These values are stored in several units, which are too rare at each site for this token to be told. Write the unit after the number, or bring them into one with CONVERTING.");
+            });
     for (PairChecks pair : pairs) {
       Optional<String> objection = pair.objection(census, ofAllSites, openUnits);
       if (objection.isPresent()) {
@@ -309,7 +320,8 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
     for (Compared compared : comparisons) {
       Selector.Valued run = compared.comparison();
       UnitRules.objection(
-              new Selector.Valued(run.of(), run.comparison(), run.threshold(), openUnits.written(run.unit())),
+              new Selector.Valued(
+                  run.of(), run.comparison(), run.threshold(), openUnits.written(run.unit())),
               census.units(compared.probe()),
               ofAllSites,
               census.isOfManyOnly())
@@ -327,11 +339,18 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
         .filter(CharacterErrors::hasCurlyQuote)
         .findFirst()
         .ifPresent(text -> notes.add(CharacterErrors.readAsOneText(text)));
+    if (census.isOfManyOnly() && !concepts.kinds().isEmpty()) {
+      notes.add(
+          "This token is not told if up to three patients have rows that leave their concept unclear. Any such patient may be miscounted.");
+    }
     unitUses().map(UnitUse::unit).filter(openUnits::has).forEach(unit -> noteChosen(unit, notes));
     for (PairChecks pair : pairs) {
       pair.addNotes(census, notes);
       noteIdleConversions(
-          pair.compared().of(), openUnits.written(pair.compared().unit()), census.units(pair.unitProbe()), notes);
+          pair.compared().of(),
+          openUnits.written(pair.compared().unit()),
+          census.units(pair.unitProbe()),
+          notes);
     }
     if (has(census, Trait.MOVED_DATE)) {
       notes.add(
@@ -366,7 +385,7 @@ concepts = new ConceptChecks(sensitivity.countedByConcept(), UnclearCell.in(quer
       notePassedUnits(compared.comparison(), census.units(compared.probe()), notes);
       noteIdleConversions(
           unitProbes.get(compared.probe()),
-openUnits.written(compared.comparison().unit()),
+          openUnits.written(compared.comparison().unit()),
           census.units(compared.probe()),
           notes);
     }

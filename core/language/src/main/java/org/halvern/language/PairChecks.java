@@ -18,13 +18,13 @@ import org.halvern.model.query.UnitRules;
 record PairChecks(Selector.Compared compared, int unitProbe, int boundProbe) {
   /** Why it is refused, if it is. These are the {@link UnitRules}, with other advice. */
   Optional<String> objection(Census census, boolean ofAllSites, OpenUnits open) {
-Selector.Unit written = open.written(compared.unit());
+    Selector.Unit written = open.written(compared.unit());
     Map<String, String> stored = census.units(unitProbe);
     var asFilter = new Selector.Valued(compared.of(), Comparison.EQUAL, 0, written);
     return UnitRules.objection(asFilter, stored, ofAllSites, census.isOfManyOnly())
         .map(
             message ->
-written instanceof Selector.Unit.Unstated
+                written instanceof Selector.Unit.Unstated
                     ? "%s in several units: %s. Bring them into one with CONVERTING \"this unit\" TO \"that unit\" TIMES its factor, on both sides of ITS VALUE."
                         .formatted(
                             UnitRules.subject(stored.values()), UnitRules.list(stored.keySet()))

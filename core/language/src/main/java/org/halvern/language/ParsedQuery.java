@@ -1,6 +1,5 @@
 package org.halvern.language;
 
-import org.halvern.model.query.Census;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.halvern.language.Analyzer.Analysis;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
+import org.halvern.model.query.Census;
 import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.Selector;
@@ -58,7 +58,8 @@ public final class ParsedQuery {
     this(text, analysis, vocabulary, /* hasReports= */ true);
   }
 
-  private ParsedQuery(String text, Analysis analysis, @Nullable Vocabulary vocabulary, boolean hasReports) {
+  private ParsedQuery(
+      String text, Analysis analysis, @Nullable Vocabulary vocabulary, boolean hasReports) {
     this.expandedBy = vocabulary;
     this.hasReports = hasReports;
     Flattener flattener = new Flattener(vocabulary, analysis.asWritten(), analysis.rules());
@@ -96,7 +97,7 @@ public final class ParsedQuery {
                     rowsById,
                     flattener.tags().holders(),
                     flattener.askedOfTables(),
-analysis.origins().openUnits,
+                    analysis.origins().openUnits,
                     analysis.origins().copiesAmong(flattener.filters(), flattener::written),
                     (flat, message) -> analysis.origins().error(flattener.written(flat), message)));
   }
@@ -183,7 +184,9 @@ analysis.origins().openUnits,
 
   /** The same cohort, reading and checks, but no report is run. It follows {@link #expand}. */
   public ParsedQuery withoutReports() {
-    return reports.isEmpty() ? this : new ParsedQuery(text, analysis, expandedBy, /* hasReports= */ false);
+    return reports.isEmpty()
+        ? this
+        : new ParsedQuery(text, analysis, expandedBy, /* hasReports= */ false);
   }
 
   /** Whether the text has a comparison that names no unit. */
@@ -210,7 +213,8 @@ analysis.origins().openUnits,
     if (chosen.equals(analysis.origins().openUnits.chosen)) {
       return this;
     }
-    Analysis other = Analyzer.analyze(text, saved(), analysis.rules(), analysis.date(), new OpenUnits(chosen));
+    Analysis other =
+        Analyzer.analyze(text, saved(), analysis.rules(), analysis.date(), new OpenUnits(chosen));
     return new ParsedQuery(text, other, expandedBy, hasReports);
   }
 

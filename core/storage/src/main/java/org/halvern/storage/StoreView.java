@@ -1,6 +1,5 @@
 package org.halvern.storage;
 
-import org.halvern.model.query.UnitPatients;
 import com.google.common.base.Suppliers;
 import java.time.Instant;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 import org.halvern.model.query.Threshold;
+import org.halvern.model.query.UnitPatients;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.read.CodeCatalog;
 import org.halvern.storage.read.CodeFilter;

@@ -126,7 +126,8 @@ final class Asker {
     return isEarly ? query.withoutReports() : query;
   }
 
-  private UnaryOperator<Plan> pay(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
+  private UnaryOperator<Plan> pay(
+      ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
     int rows =
         (request.attrition() ? query.stages().size() : 0)
             + (request.sites().bySite() ? snapshot.sites().size() : 0)
@@ -160,7 +161,7 @@ final class Asker {
     }
     var early = new Asker(principal, Planner.Output.NONE, totals, keys);
     early.blurring = blurring;
-early.isEarly = true;
+    early.isEarly = true;
     return early;
   }
 

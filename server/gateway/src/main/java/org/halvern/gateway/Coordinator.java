@@ -95,13 +95,17 @@ record Coordinator(
     ParsedQuery query = asker.partOf(readOn(attempt, written, memory));
     request.sites().check(query, attempt.whole);
     Question question =
-        plan(attempt, withUnits(attempt, query, memory, abandoned), then -> onEarlier(() -> readOn(then, written, memory)));
+        plan(
+            attempt,
+            withUnits(attempt, query, memory, abandoned),
+            then -> onEarlier(() -> readOn(then, written, memory)));
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
     return finish(attempt, question, memory, abandoned);
   }
 
-  private static Question plan(Attempt attempt, ParsedQuery query, Function<Attempt, ParsedQuery> readEarlier) {
+  private static Question plan(
+      Attempt attempt, ParsedQuery query, Function<Attempt, ParsedQuery> readEarlier) {
     Asker asker = attempt.asker;
     Snapshot snapshot = attempt.found.snapshot();
     Question question = asker.plan(query, attempt.request, snapshot, attempt.deadline);
@@ -111,17 +115,21 @@ record Coordinator(
     }
     ParsedQuery earlier = asker.partOf(readEarlier.apply(then)).inUnitsOf(query);
     return question.since(
-        new Question.Earlier(then.whole.id(), asker.planEarlier(earlier, attempt.request, snapshot, attempt.deadline)));
+        new Question.Earlier(
+            then.whole.id(),
+            asker.planEarlier(earlier, attempt.request, snapshot, attempt.deadline)));
   }
 
   /** Asks the sites for the units that the query leaves open, if the asker needs those. */
-  private ParsedQuery withUnits(Attempt attempt, ParsedQuery written, MemoryBudget.Account memory, BooleanSupplier abandoned)
+  private ParsedQuery withUnits(
+      Attempt attempt, ParsedQuery written, MemoryBudget.Account memory, BooleanSupplier abandoned)
       throws InterruptedException {
     Asker asker = attempt.asker;
     ParsedQuery query = written;
     // Of two equal comparisons, the second may show only once the first has its unit.
     while (asker.needsUnitsFor(query) && query.dataChecks().lacksUnits()) {
-      Question units = asker.planUnits(query, attempt.request, attempt.found.snapshot(), attempt.deadline);
+      Question units =
+          asker.planUnits(query, attempt.request, attempt.found.snapshot(), attempt.deadline);
       query = query.inUnitsOf(finish(attempt.forUnits(), units, memory, abandoned).census());
     }
     return query;
@@ -179,7 +187,8 @@ record Coordinator(
     }
     // The site that was missing may be the one at which a unit is common.
     ParsedQuery query = withUnits(attempt, asked.query().inUnitsAsWritten(), memory, abandoned);
-    Question question = plan(attempt, query, _ -> Objects.requireNonNull(asked.earlier()).question().query());
+    Question question =
+        plan(attempt, query, _ -> Objects.requireNonNull(asked.earlier()).question().query());
     return finish(attempt, question, memory, abandoned);
   }
 
@@ -201,7 +210,8 @@ record Coordinator(
     /** A silent site must leave time for the query itself. */
     Attempt forUnits() {
       Deadline half = Deadline.after(deadline.left().dividedBy(2));
-      return new Attempt(request, asker, startNanos, half, found, whole, directory, snapshotNanos, null);
+      return new Attempt(
+          request, asker, startNanos, half, found, whole, directory, snapshotNanos, null);
     }
 
     Setting setting(Question question, long salt) {
@@ -213,7 +223,8 @@ record Coordinator(
           directory,
           new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS),
           earlier != null && question.earlier() instanceof Question.Earlier then
-              ? earlier.setting(then.question(), salt) : null);
+              ? earlier.setting(then.question(), salt)
+              : null);
     }
   }
 

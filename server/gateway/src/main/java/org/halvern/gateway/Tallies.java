@@ -32,7 +32,10 @@ final class Tallies {
   Tallies(QueryResult answer) {
     since = answer.question().earlier() == null ? "" : String.join(" since ", answer.snapshotIds());
     findings = answer.findings();
-    query = findings.fingerprints().isEmpty() ? answer.query() : answer.query().unexpanded().inUnitsAsWritten();
+    query =
+        findings.fingerprints().isEmpty()
+            ? answer.query()
+            : answer.query().unexpanded().inUnitsAsWritten();
     stages = findings.stageCounts().size();
     Set<String> chosen = answer.snapshot().sites().keySet();
     sites = chosen.equals(answer.whole().sites().keySet()) ? Set.of() : chosen;

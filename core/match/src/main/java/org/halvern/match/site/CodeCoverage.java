@@ -67,7 +67,8 @@ final class CodeCoverage {
     return results;
   }
 
-  private static List<Reply.Covered> readAll(List<CodeCoverage> codes, int[] ordinals, Workers workers) {
+  private static List<Reply.Covered> readAll(
+      List<CodeCoverage> codes, int[] ordinals, Workers workers) {
     int[] sizes = new int[codes.size()];
     workers.run(
         sizes.length, code -> sizes[code] = codes.get(code).patientsPerTask(ordinals.length));

@@ -1,12 +1,12 @@
 package org.halvern.match.site;
 
 import java.util.List;
-import org.halvern.model.query.UnitPatients;
 import java.util.Map;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Threshold;
+import org.halvern.model.query.UnitPatients;
 
 /**
  * A store that also takes END OF, AS WRITTEN and TODAY, by deriving their events from what it

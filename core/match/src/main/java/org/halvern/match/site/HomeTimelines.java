@@ -1,7 +1,5 @@
 package org.halvern.match.site;
 
-import org.halvern.model.Units;
-import org.halvern.model.query.UnitPatients;
 import com.google.common.collect.Comparators;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +7,11 @@ import java.util.Map;
 import java.util.function.Function;
 import org.halvern.model.Timelines;
 import org.halvern.model.Timelines.Selection;
+import org.halvern.model.Units;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 import org.halvern.model.query.Threshold;
+import org.halvern.model.query.UnitPatients;
 
 /** A store that also takes the filters which only its own site can work out. */
 record HomeTimelines(String site, Timelines store) implements Timelines {
@@ -48,11 +48,20 @@ record HomeTimelines(String site, Timelines store) implements Timelines {
   @Override
   public List<UnitPatients> rareUnits(Selector selector, Threshold threshold) {
     return sourcesOf(selector).stream()
-        .flatMap(source -> store.rareUnits(source.stored(), threshold).stream()
-            .map(rare -> Map.entry(rare, Units.canonical(new Scaling(rare.unit(), source.conversions()).unit))))
+        .flatMap(
+            source ->
+                store.rareUnits(source.stored(), threshold).stream()
+                    .map(
+                        rare ->
+                            Map.entry(
+                                rare,
+                                Units.canonical(
+                                    new Scaling(rare.unit(), source.conversions()).unit))))
         // A code that is written twice must not count twice, or one patient could pass for many.
         .distinct()
-        .map(each -> new UnitPatients(each.getKey().code(), each.getValue(), each.getKey().patients()))
+        .map(
+            each ->
+                new UnitPatients(each.getKey().code(), each.getValue(), each.getKey().patients()))
         .limit(MOST_RARE_UNITS)
         .toList();
   }

@@ -1,16 +1,16 @@
 package org.halvern.match.site;
 
-import org.halvern.match.wire.Bits;
-import java.util.BitSet;
 import static org.halvern.model.Times.FOREVER;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.IntStream;
 import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.Reply;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Sets;
@@ -61,7 +61,9 @@ final class Probing {
               Map<String, String> told = unitsOf(values, probes.threshold(), timelines);
               told.forEach((unit, code) -> units.add(new Reply.StoredUnit(probe, unit, code)));
               if (told.isEmpty() && probes.threshold().hidesFew()) {
-                timelines.rareUnits(values, probes.threshold()).forEach(rare -> rareUnits.add(new Reply.RareUnit(probe, rare)));
+                timelines
+                    .rareUnits(values, probes.threshold())
+                    .forEach(rare -> rareUnits.add(new Reply.RareUnit(probe, rare)));
               }
             }
           }
@@ -75,11 +77,14 @@ final class Probing {
             : List.of(),
         hasEarlierDataSets,
         request.census() && probes.threshold().hidesFew() && !probes.kinds().isEmpty()
-            ? patientsWith(probes.kinds(), stored, scope.wholeSiteWithout(request.withdrawn()), workers)
-            : List.of(), List.copyOf(rareUnits));
+            ? patientsWith(
+                probes.kinds(), stored, scope.wholeSiteWithout(request.withdrawn()), workers)
+            : List.of(),
+        List.copyOf(rareUnits));
   }
 
-  private static List<Integer> patientsWith(List<Selector> kinds, Timelines stored, long[] shown, Workers workers) {
+  private static List<Integer> patientsWith(
+      List<Selector> kinds, Timelines stored, long[] shown, Workers workers) {
     int end = BitSet.valueOf(shown).length();
     int[] patients = new int[kinds.size()];
     workers.run(

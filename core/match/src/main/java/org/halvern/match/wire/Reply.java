@@ -1,11 +1,11 @@
 package org.halvern.match.wire;
 
-import org.halvern.model.query.UnitPatients;
-import org.halvern.model.query.AddedIn;
-import java.util.Objects;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.List;
+import java.util.Objects;
+import org.halvern.model.query.AddedIn;
+import org.halvern.model.query.UnitPatients;
 
 /**
  * A site's answer to a {@link Request}.
@@ -52,13 +52,15 @@ public record Reply(
       List<StoredUnit> units,
       long latestTime,
       List<Covered> coverage,
-      boolean hasEarlierDataSets, @AddedIn(8) List<Integer> patientsByKind, @AddedIn(8) List<RareUnit> rareUnits) {
+      boolean hasEarlierDataSets,
+      @AddedIn(8) List<Integer> patientsByKind,
+      @AddedIn(8) List<RareUnit> rareUnits) {
     public static final Probed NOTHING =
         new Probed(List.of(), List.of(), -FOREVER, List.of(), false, List.of(), List.of());
 
     public Probed {
       patientsByKind = Objects.requireNonNullElse(patientsByKind, List.of());
-rareUnits = Objects.requireNonNullElse(rareUnits, List.of());
+      rareUnits = Objects.requireNonNullElse(rareUnits, List.of());
     }
   }
 

@@ -21,10 +21,13 @@ class CodeCoverageTest {
   @Test
   void theCrowdsOfOnePrefixAreCountedAtATime() {
     Plan plan =
-        MemoryNetwork.plan(ParsedQuery.parse("\"A\""), false, Planner.Output.NONE).plan
+        MemoryNetwork.plan(ParsedQuery.parse("\"A\""), false, Planner.Output.NONE)
+            .plan
             .forBlurring(new Probes(List.of(), List.of(), new Threshold(11, 0, 0), List.of()));
-    List<Selector> prefixes = List.of(new Selector.Prefix("A"), new Selector.Prefix("B"), new Selector.Prefix("AB"));
-    var site = ListTimelines.of(List.of(List.of(new Event("e", 1, false, "p", "ABC", 0, Double.NaN, ""))));
+    List<Selector> prefixes =
+        List.of(new Selector.Prefix("A"), new Selector.Prefix("B"), new Selector.Prefix("AB"));
+    var site =
+        ListTimelines.of(List.of(List.of(new Event("e", 1, false, "p", "ABC", 0, Double.NaN, ""))));
     List<Integer> atOnce = new ArrayList<>();
     Workers workers =
         (count, task) -> {
@@ -32,7 +35,9 @@ class CodeCoverageTest {
           Workers.THIS_THREAD.run(count, task);
         };
 
-    assertThat(CodeCoverage.of(plan.with(plan.extras().covering(prefixes)), site, new long[] {1}, workers))
+    assertThat(
+            CodeCoverage.of(
+                plan.with(plan.extras().covering(prefixes)), site, new long[] {1}, workers))
         .map(Reply.Covered::patients)
         .containsExactly(1L, 0L, 1L);
     assertThat(atOnce).allMatch(tasks -> tasks <= 1);

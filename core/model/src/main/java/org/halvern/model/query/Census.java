@@ -1,6 +1,5 @@
 package org.halvern.model.query;
 
-import org.halvern.model.Units;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.halvern.model.Units;
 
 /** What the sites that answered said to some {@link Probes}. For one thread. */
 public final class Census {
@@ -40,7 +40,8 @@ public final class Census {
   }
 
   public void addRareUnit(int probe, UnitPatients rare) {
-    patientsByRareSeries.add(new Series(probe, rare.code(), Units.canonical(rare.unit())), rare.patients());
+    patientsByRareSeries.add(
+        new Series(probe, rare.code(), Units.canonical(rare.unit())), rare.patients());
   }
 
   /**
@@ -50,8 +51,14 @@ public final class Census {
   public boolean mixesRareUnits(int probe) {
     return units(probe).isEmpty()
         && patientsByRareSeries.elementSet().stream()
-            .filter(series -> series.probe == probe && patientsByRareSeries.count(series) >= threshold.of(series.code))
-            .map(Series::unit).distinct().count() > 1;
+                .filter(
+                    series ->
+                        series.probe == probe
+                            && patientsByRareSeries.count(series) >= threshold.of(series.code))
+                .map(Series::unit)
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** Adds one site's patients with each of the {@link Probes#kinds}. */

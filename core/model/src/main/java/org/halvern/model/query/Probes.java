@@ -1,7 +1,7 @@
 package org.halvern.model.query;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -13,7 +13,11 @@ import java.util.Optional;
  * @param kinds if it hides few, for each of these, how many patients have it. They are ways in
  *     which rows were recorded, and name nothing that a query chooses, so they tell of no code.
  */
-public record Probes(List<Selector> events, List<Selector> units, Threshold threshold, @AddedIn(8) List<Selector> kinds) {
+public record Probes(
+    List<Selector> events,
+    List<Selector> units,
+    Threshold threshold,
+    @AddedIn(8) List<Selector> kinds) {
   public static final Probes NONE = new Probes(List.of(), List.of(), Threshold.ANYONE, List.of());
 
   public Probes {

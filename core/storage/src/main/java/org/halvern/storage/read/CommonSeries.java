@@ -1,10 +1,9 @@
 package org.halvern.storage.read;
 
-import com.google.common.collect.PeekingIterator;
-import org.halvern.model.query.UnitPatients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Threshold;
+import org.halvern.model.query.UnitPatients;
 import org.halvern.storage.segment.SeriesTable;
 
 /**
@@ -62,7 +62,8 @@ public record CommonSeries(VersionLayers layers, CodeFilter selector, Threshold 
     List<Iterator<Part>> sources = new ArrayList<>();
     layers.tails.forEach(tail -> sources.add(partsOf(tail, byUnit)));
     layers.segments.forEach(view -> sources.add(partsOf(view, byUnit)));
-    return Iterators.peekingIterator(Iterators.mergeSorted(sources, Comparator.comparing(Part::key)));
+    return Iterators.peekingIterator(
+        Iterators.mergeSorted(sources, Comparator.comparing(Part::key)));
   }
 
   /** By unit, which is "" for every row unless {@code byUnit}. */

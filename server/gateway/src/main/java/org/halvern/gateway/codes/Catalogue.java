@@ -95,12 +95,13 @@ final class Catalogue {
   Hit hit(String code) {
     Concept concept = concept(code);
     int place = placeOf(code);
-StoredCode usage = usageAt(place);
+    StoredCode usage = usageAt(place);
     if (disclosure.blurs()) {
       usage = usage.withUnitsOf(disclosure.threshold().of(code));
     }
     // A code that is rare at every site may have any number of patients in all.
-    Object patients = place < 0 && disclosure.blurs() ? WITHHELD : count(code, "patients", usage.patients());
+    Object patients =
+        place < 0 && disclosure.blurs() ? WITHHELD : count(code, "patients", usage.patients());
     return new Hit(
         code,
         concept.name(),

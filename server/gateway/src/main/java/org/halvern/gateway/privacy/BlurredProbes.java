@@ -28,7 +28,7 @@ public final class BlurredProbes {
         probes.events().stream().map(blurred::events).toList(),
         probes.units().stream().map(BareCodes.keepingConversions()::of).toList(),
         threshold,
-probes.kinds());
+        probes.kinds());
   }
 
   private Selector events(Selector probe) {

@@ -1,7 +1,6 @@
 package org.halvern.cli.admin;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +18,6 @@ import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.WrittenIds;
 import org.halvern.model.Refusal;
 import org.halvern.model.Texts;
-import org.halvern.model.Withdrawals;
 import org.halvern.model.Withdrawals.Order;
 import org.halvern.node.Deadline;
 import org.jspecify.annotations.Nullable;
@@ -69,13 +67,15 @@ public final class WithdrawCommand extends LedgerCommand {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "give --erase or --undo, not both");
     }
     List<String> patients = patients();
-    List<List<String>> batches = Lists.partition(patients, Withdrawals.MAX_PER_REQUEST);
+    var batches = new WithdrawalBatches(patients);
     String count = counted(patients.size(), "patient");
     try (HalvernClient client = cluster.client()) {
       var withdrawals = new WithdrawalsClient(client);
       Order order = undo ? Order.UNDO : erase ? Order.ERASE : Order.HIDE;
-      List<Carried> carried =
-          batches.stream().map(some -> withdrawals.change(order, some)).toList();
+      if (undo && batches.areSeveral()) {
+        batches.requireNoneErasedIn(withdrawals.list());
+      }
+      List<Carried> carried = batches.send(some -> withdrawals.change(order, some));
       out()
           .println(
               switch (order) {

@@ -169,6 +169,13 @@ public final class Withdrawals {
         "patients were erased while the query ran; ask again, and if this lasts, see \"halvern status\"");
   }
 
+  public static Refusal cannotUndo(long erased) {
+    return new Refusal(
+        Refusal.Kind.CONFLICT,
+        "an erasure cannot be undone, and %d of these patients had one; nothing was changed"
+            .formatted(erased));
+  }
+
   public Id id() {
     return id;
   }

@@ -132,6 +132,12 @@ record WithdrawalRoutes(
   private ObjectNode withProgress(ObjectNode reply) {
     Set<String> erasing = new TreeSet<>();
     Set<String> silent = new TreeSet<>();
+    // This node's configuration may be older than the ledger's list of sites.
+    admin.overview().getSitesList().stream()
+        .filter(site -> !site.getRetired())
+        .map(site -> site.getVersion().getSite())
+        .filter(site -> node.cluster().replicas(site).isEmpty())
+        .forEach(silent::add);
     for (Role role : List.of(Role.SITE, Role.LEDGER)) {
       List<NodeConfig> asked =
           node.cluster().nodes(role).stream()

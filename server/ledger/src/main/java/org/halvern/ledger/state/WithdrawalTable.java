@@ -132,10 +132,7 @@ final class WithdrawalTable {
     Withdrawals act =
         Withdrawals.of(change.getKeys().asReadOnlyByteBuffer(), order, change.getBallot());
     if (order == Withdrawals.Order.UNDO && list.erasedAmong(act) > 0) {
-      throw new Refusal(
-          Refusal.Kind.CONFLICT,
-          "an erasure cannot be undone, and %d of these patients had one; nothing was changed"
-              .formatted(list.erasedAmong(act)));
+      throw Withdrawals.cannotUndo(list.erasedAmong(act));
     }
     merge(key().seal(act), Withdrawals.MAX_PATIENTS);
     return now();

@@ -106,6 +106,20 @@ class ForgetfulSitesTest {
   }
 
   @Test
+  void anErasureIsNotCompleteWithoutASiteThatTheConfigurationLacks() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "added"))) {
+      String stale = LedgerCluster.others(cluster.leader()).getFirst();
+      cluster.configure(
+          nodes -> nodes.stream().filter(node -> !"added".equals(node.site())).toList());
+      cluster.context(stale).config().refresh();
+      assertThat(cluster.context(stale).cluster().sites()).containsExactly("a");
+
+      assertThat(cluster.http(stale, "GET", "/v1/admin/withdrawals", "").body())
+          .contains("\"added\"");
+    }
+  }
+
+  @Test
   void retiringASilentSiteDoesNotMakeAnotherOneHalf() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
       cluster.client("c-1").learnFloor();

@@ -59,7 +59,8 @@ class _Relay(BaseRequestHandler):
         with suppress(OSError):
             while chunk := self.request.recv(1 << 16):
                 if line := _REQUEST_LINE.match(chunk):
-                    self._is_change = line[1] != b"GET"
+                    # Taking a turn changes nothing: it is the act's own reply that must be lost.
+                    self._is_change = line[1] != b"GET" and not chunk.startswith(b"v1/admin/turns", line.end())
                 chunks.append(chunk)
                 node.sendall(chunk)
             node.shutdown(socket.SHUT_RDWR)

@@ -77,7 +77,7 @@ class CodeSearchTest {
     // One patient's unit must not even show as a refusal, or as a note on units passed over.
     for (String query : List.of("'LAB:1' > 0", "'DOSE:1' > 0")) {
       assertThat(told(query, ""))
-          .contains("Write the unit after the number to leave them out")
+          .containsPattern("A comparison .*was made in")
           .doesNotContain("several units", "Ruiz");
     }
     assertThat(told("'LAB:1' > 0 'mg'", "")).endsWith("], 0]").doesNotContain("unit", "Ruiz");

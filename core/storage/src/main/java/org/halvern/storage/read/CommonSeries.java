@@ -1,6 +1,7 @@
 package org.halvern.storage.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
@@ -46,10 +47,10 @@ public record CommonSeries(VersionLayers layers, CodeFilter selector, Threshold 
     PeekingIterator<Part> parts = sortedParts(/* byUnit= */ true);
     while (rare.size() < Timelines.MOST_RARE_UNITS && parts.hasNext()) {
       Cancellation.check();
-      CodeListing.Key key = parts.peek().key;
+      CodeListing.Key key = requireNonNull(parts.peek()).key;
       Set<Integer> patients = new HashSet<>();
-      while (parts.hasNext() && parts.peek().key.equals(key)) {
-        parts.next().addPatients.accept(patients);
+      while (parts.hasNext() && requireNonNull(parts.peek()).key.equals(key)) {
+        requireNonNull(parts.next()).addPatients.accept(patients);
       }
       if (!patients.isEmpty()) {
         rare.add(new UnitPatients(key.code(), key.unit(), patients.size()));

@@ -8,3 +8,4 @@
 - **What we rejected.** A threshold over the network alone leaves up to 20 patients miscounted. Running again only when a rare unit exists would tell of it by the time taken. Refusing whenever no unit is common would refuse every rare test.
 - **Limit.** A site sends the first 512 pairs of a code and a unit. Mixed units beyond those are not refused, though the reading stays true.
 - **Test.** `RareAtEachSiteTest`, on five sites.
+- **What failed.** At first a comparison that was given "any unit" lost its note, since the checks pass over a written `ANY UNIT`. An older test of searches caught that.

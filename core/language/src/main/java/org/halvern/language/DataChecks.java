@@ -157,7 +157,7 @@ public final class DataChecks {
       if (!(part instanceof Selector.Valued valued)) {
         continue;
       }
-      if (!(valued.unit() instanceof Selector.Unit.Any)) {
+      if (!(valued.unit() instanceof Selector.Unit.Any) || openUnits.has(valued.unit())) {
         List<Selector> all = copies.apply(valued);
         if (!judged.add(all.getFirst())) {
           continue;

@@ -222,8 +222,8 @@ record Coordinator(
           found.snapshot(),
           directory,
           new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS),
-          earlier != null && question.earlier() instanceof Question.Earlier then
-              ? earlier.setting(then.question(), salt)
+          earlier != null && question.earlier() instanceof Question.Earlier(String _, Question then)
+              ? earlier.setting(then, salt)
               : null);
     }
   }

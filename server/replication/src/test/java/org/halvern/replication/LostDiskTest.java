@@ -146,18 +146,30 @@ class LostDiskTest {
     }
   }
 
-  @Test
-  void aLeaderThatLearnsLateThatItLacksTheFloorGivesWay() throws IOException {
+  /** After further elections, the floor's holder has a later term than the misled leader had. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aLeaderThatLearnsLateThatItLacksTheFloorGivesWay(int furtherElections) throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String oldId = group.memberId("b");
       group.kill("b", "c");
       Mishaps.copy(group.dataDir("b"), root.resolve("old"));
       group.start("b");
+      for (int i = 0; i < furtherElections; i++) {
+        group.write(1);
+        group.kill("a", "b");
+        group.start("a", "b");
+      }
       Mark floor = group.write(10);
       group.kill("a", "b");
       Mishaps.rollBack(root.resolve("old"), group.dataDir("b"), oldId);
       group.floor.set(Mark.START);
       group.start("b", "c");
+      if (furtherElections > 0) {
+        var _ = group.leader();
+        group.kill("b", "c");
+        group.start("b", "c");
+      }
       String misled = group.leader();
 
       group.floor.set(floor);

@@ -255,6 +255,8 @@ final class Appender extends LogAppenderBase {
     AppendEntriesReplyProto raft = accepted.get();
     diverges = raft.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY;
     if (diverges) {
+      // It has committed another entry there. No mark shows that, if the entry only opened a term.
+      forgot = raft.getFollowerCommit() == next - 1 && raft.getNextIndex() < next;
       // What either side knows to be common needs no search.
       long common = Math.max(syncedIndex, raft.getFollowerCommit());
       follower.setNextIndex(

@@ -1,5 +1,6 @@
 package org.halvern.formats;
 
+import org.halvern.formats.table.WrittenIds;
 import com.google.common.collect.Sets;
 import java.io.Closeable;
 import java.io.IOException;
@@ -139,8 +140,14 @@ public final class EventFileReader implements Closeable {
     }
 
     private Event read(Row row, UnaryOperator<String> rule) {
-      return EventFields.parse(field -> text(row, field, rule), this::time, row.numbers()::parse);
-    }
+      return EventFields.parse(field -> text(row, field, rule), text -> time(text, row), row.numbers()::parse); }
+
+/** A date alone is the same in every zone, even where an export has written it as a time. */
+private DatedTime time(String text, Row row) {
+  DatedTime time = time(text);
+  return position(Field.TAGS) >= 0 && text.endsWith("Z") && DerivedTags.marksDateAlone(row.cell(position(Field.TAGS)), time.time())
+   ? WrittenTimes.parseDated(text, notation.inUtc()) : time;
+}
 
     private boolean mayHaveBeenBare(Row row) {
       if (!text(row, Field.ID, CellText::trim).isBlank()) {
@@ -198,7 +205,7 @@ public final class EventFileReader implements Closeable {
       return "";
     }
     String cell = row.cell(position);
-    return isOrdinary(cell) ? cell : cleaned(field, cell, rule);
+    return isOrdinary(cell) && !isSpoiltId(field, cell) ? cell : cleaned(field, cell, rule);
   }
 
   /** A quick test that most cells pass, and then skip {@link #cleaned}. */
@@ -211,13 +218,15 @@ public final class EventFileReader implements Closeable {
     return ordinary || cell.isEmpty();
   }
 
-  private String cleaned(Field field, String cell, UnaryOperator<String> rule) {
+  private static boolean isSpoiltId(Field field, String text) {
+ return (field == Field.ID || field == Field.PATIENT || field == Field.VISIT_KEY) && WrittenIds.isSpoilt(text); }
+
+private String cleaned(Field field, String cell, UnaryOperator<String> rule) {
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;
     }
     String text = CellText.trim(cell);
-    if ((field == Field.ID || field == Field.PATIENT) && CellText.isRoundedId(text)) {
-      throw new BadField(field, text, "was rounded by a spreadsheet; export the column as text");
+    if (isSpoiltId(field, text)) { throw new BadField(field, text, WrittenIds.problemOf(text, notation.decimalMark()));
     }
     if (field == Field.PATIENT && !CellText.isNull(text)) {
       EventFields.checkNamesSomeone(text);

@@ -1,5 +1,6 @@
 package org.halvern.formats;
 
+import org.halvern.formats.table.WrittenIds;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.Closeable;
@@ -64,7 +65,7 @@ public final class EventFileWriter implements EventSink, Closeable {
             && (CellText.startsFormula(text)
                 || CellText.meansNothing(text)
                 || !EventFields.composed(text).equals(text)
-                || CellText.isRoundedId(text)
+                || WrittenIds.isSpoilt(text)
                 || CellText.trim(text).length() != text.length());
     return misread ? " " + text : text;
   }

@@ -138,4 +138,26 @@ class EventFileTest {
     assertThat(EventTimes.format(EventTimes.parse(text, ZoneId.of("America/New_York"))))
         .isEqualTo(utc);
   }
+
+  @Test
+  void idsThatWereSpoiltAreRefusedUnlessAnExportWroteThem() throws IOException {
+    for (String id : List.of("#REF!", "1.2345678901234568E17", "12345678901234568.0")) {
+      assertThatThrownBy(() -> read("patient,code,time\n" + id + ",A,2024-01-01\n")).hasMessageContaining("spreadsheet");
+      List<Event> meant = read("patient,code,time\n " + id + ",A,2024-01-01\n");
+      assertThat(read(write("a.csv", meant))).isEqualTo(meant);
+    }
+  }
+
+  @Test
+  void aMovedDateAloneKeepsItsDateInAnyZone() throws IOException {
+    Event dated = read("id,patient,code,time\ne,p,A,2024-01-10\n").getFirst();
+    byte[] exported = write("a.csv", List.of(dated.at(dated.time() + 7201, dated.details())));
+    var chicago = new Notation(ZoneId.of("America/Chicago"), null, null, UTF_8);
+    List<Event> events = new ArrayList<>();
+    try (var reader = new EventFileReader(new ByteArrayInputStream(exported), "f", chicago)) {
+      reader.transferTo(events::add);
+    }
+    assertThat(events).isEqualTo(read(exported));
+    assertThat(events.getFirst().localDate()).isEqualTo(dated.localDate());
+  }
 }

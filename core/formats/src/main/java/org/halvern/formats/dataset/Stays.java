@@ -44,7 +44,7 @@ public final class Stays {
     Stay(Happening first) {
       admission = first;
       end = first.end;
-      open = first.open;
+      open = first.open || first.fact.isUnderWay;
       visits.add(first);
     }
 

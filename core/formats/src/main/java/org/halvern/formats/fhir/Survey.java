@@ -12,7 +12,7 @@ import org.halvern.formats.dataset.ScratchIndex;
 /** The first, shallow pass over an export: which resources it has, where, and how often. */
 final class Survey implements AutoCloseable {
   private static final Set<String> FIELDS =
-      Set.of("id", "subject", "patient", "encounter", "context", "partOf", "effectiveDateTime");
+      Set.of("id", "meta", "subject", "patient", "encounter", "context", "partOf", "effectiveDateTime");
 
   private static final int ONCE = 0;
   private static final int REPEATED = 1;

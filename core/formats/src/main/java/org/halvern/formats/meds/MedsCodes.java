@@ -95,7 +95,8 @@ final class MedsCodes {
 
   private final Function<String, @Nullable Metadata> metadata;
   private final Map<String, CodeMeaning> meanings = new ConcurrentHashMap<>();
-  private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
+  private final Map<String, CodeMeaning> meaningsOf04 = new ConcurrentHashMap<>();
+private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
   private final Map<String, String> stems = new ConcurrentHashMap<>();
 
   MedsCodes(Function<String, @Nullable Metadata> metadata) {
@@ -106,8 +107,9 @@ final class MedsCodes {
   CodeMeaning of(String code) {
     return Mended.isBefore04()
         ? of03(code)
-        : Mended.in04(remembered(meanings, code, this::find), () -> of03(code));
-  }
+        : Mended.in04(since04(code), () -> of03(code)); }
+
+private CodeMeaning since04(String code) { return Mended.in05(remembered(meanings, code, _ -> find(code, /* asOf04= */ false)), () -> remembered(meaningsOf04, code, _ -> find(code, /* asOf04= */ true))); }
 
   private CodeMeaning of03(String code) {
     return remembered(meaningsOf03, code, _ -> MedsCodesOf03.of(code, metadataOf(code).parents()));
@@ -124,7 +126,7 @@ final class MedsCodes {
     return Objects.requireNonNullElse(metadata.apply(code), Metadata.NONE);
   }
 
-  private CodeMeaning find(String code) {
+  private CodeMeaning find(String code, boolean asOf04) {
     String upper = Ascii.toUpperCase(code);
     String head = upper.replaceFirst("/.*", "");
     String own = StandardCodes.spelled(code);
@@ -139,9 +141,9 @@ final class MedsCodes {
     Kind edge = removeEdge(parts);
     Metadata known = metadataOf(code);
     known = known.equals(Metadata.NONE) ? metadataOf(String.join("//", parts)) : known;
-    String unitInCode = unitIn(code, parts);
+    String unitInCode = !asOf04 && isLongLabWithUnit(parts) ? parts.getLast().strip() : unitIn(code, parts);
     List<String> standard =
-        NO_HAPPENING.matcher(upper).matches() || (edge == null && isNoDose(parts))
+        NO_HAPPENING.matcher(upper).matches() || (edge == null && isNoDose(parts, asOf04))
             ? List.of()
             : standardCodes(parts, known);
     if (parts.size() > 2
@@ -202,8 +204,8 @@ final class MedsCodes {
   }
 
   /** As in MEDICATION//Heparin//Not Given, which may have the drug's NDC after it. */
-  private static boolean isNoDose(List<String> parts) {
-    return Ascii.equalsIgnoreCase(parts.getFirst(), "MEDICATION")
+  private static boolean isNoDose(List<String> parts, boolean asOf04) { String head = Ascii.toUpperCase(parts.getFirst());
+ return (head.equals("MEDICATION") || (head.equals("DRUG") && !asOf04))
         && parts.stream()
             .skip(2)
             .anyMatch(
@@ -220,7 +222,12 @@ final class MedsCodes {
         .toList();
   }
 
-  private static String unitIn(String code, List<String> parts) {
+  /** As LAB//LOINC//2160-0//mg/dL is. */
+ private static boolean isLongLabWithUnit(List<String> parts) { String last = parts.getLast();
+ return parts.size() > 3 && Ascii.equalsIgnoreCase(parts.getFirst(), "LAB") && !last.equals(UNKNOWN)
+   && (StandardCodes.isWellKnown(parts.get(parts.size() - 3), parts.get(parts.size() - 2)) || (last.contains("/") && UnitNames.isUnit(last))); }
+
+private static String unitIn(String code, List<String> parts) {
     Matcher last = ENDS_IN_UNIT.matcher(code);
     Matcher brackets = UNIT_IN_BRACKETS.matcher(code);
     String unit = "";

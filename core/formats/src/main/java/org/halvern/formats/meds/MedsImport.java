@@ -205,7 +205,11 @@ public final class MedsImport {
       meaning = Mended.in03By(meaning, () -> previousCodes.of(code));
     }
     Entry entry = bareEntry(row).inVisit(visitOf(row));
-    Fact fact = fact(row, meaning, entry);
+    if (meaning.part() == RowPart.Kind.END && lacksTimeOfEdge(row)) {
+ // It neither ends a span nor says when anything happened.
+ entry.add(null).code(meaning.codes().getLast());
+ return entry; }
+Fact fact = fact(row, meaning, entry);
     boolean isReserved =
         meaning.part() == null
             && (meaning.role() == Role.BIRTH || meaning.codes().equals(List.of("MEDS_DEATH")));
@@ -222,7 +226,11 @@ public final class MedsImport {
     return entry;
   }
 
-  private static String visitOf(Row row) {
+  /** Whether the row is a start or an end, and has no time. */
+ private boolean lacksTimeOfEdge(Row row) { String code = row.literal("code");
+ return !codes.stemOf(code).equals(code) && OmopTimes.cell(row, "time") == null && Mended.in05(true, () -> false); }
+
+private static String visitOf(Row row) {
     if (row.position("hadm_id") >= 0 || row.position("visit_id") >= 0) {
       return row.reference(row.position("hadm_id") >= 0 ? "hadm_id" : "visit_id");
     }
@@ -247,7 +255,7 @@ public final class MedsImport {
       case INTENSIVE_CARE -> entry.add(time).until(end).intensiveCare();
       case DISCHARGE -> entry.add(time).endsStay();
       // A row with no time holds for the whole life, as the sex does.
-      case PLAIN -> time == null ? entry.sex("") : entry.add(time).until(end);
+      case PLAIN -> time == null && !lacksTimeOfEdge(row) ? entry.sex("") : entry.add(time).until(end);
     };
   }
 
@@ -259,6 +267,7 @@ public final class MedsImport {
       boolean isJoint = row.position("numeric_value") < 0 && row.position("text_value") < 0;
       String column = isJoint ? Mended.in04("value", () -> "text_value") : "text_value";
       TextResults.add(row.text(column), row.decimalMarkOf(column), unit, fact);
+ fact.orBound(OPERATORS.getOrDefault(row.text("value_operator"), Bound.EXACT));
     } else {
       Bound bound = TextResults.boundOf(number, row.text("text_value"));
       Bound stated = OPERATORS.getOrDefault(row.text("value_operator"), bound);

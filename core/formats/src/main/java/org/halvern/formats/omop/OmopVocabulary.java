@@ -1,5 +1,6 @@
 package org.halvern.formats.omop;
 
+import org.halvern.formats.table.CellText;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
@@ -151,7 +152,7 @@ public final class OmopVocabulary {
   }
 
   private static boolean isValid(Row row) {
-    return row.text("invalid_reason").isEmpty();
+    return CellText.meansNothing(row.text("invalid_reason"));
   }
 
   private static long id(Row row, String column) {

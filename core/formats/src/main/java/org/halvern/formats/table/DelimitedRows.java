@@ -34,6 +34,7 @@ public final class DelimitedRows extends FileRows {
   private final CsvReader.CsvReaderBuilder parsers = CsvReader.builder();
   private final RowTexts texts;
   private final char separator;
+ private final boolean hasBareQuotes;
   private final int linesAbove;
   private final WrittenNumbers numbers;
   private RowTexts.@Nullable Piece first;
@@ -50,7 +51,8 @@ public final class DelimitedRows extends FileRows {
     this.name = name;
     separator = layout.separator();
     char quote = bareTabs && separator == '\t' && !layout.hasQuotes() ? '\0' : '"';
-    boolean padded = layout.isPadded() && separator != '\t';
+    hasBareQuotes = quote != '"';
+boolean padded = layout.isPadded() && separator != '\t';
     parsers
         .fieldSeparator(separator)
         .quoteCharacter(quote)
@@ -69,7 +71,7 @@ public final class DelimitedRows extends FileRows {
    * Reads up to the header. The caller closes the input.
    *
    * @param expected the names by which to know the header
-   * @param bareTabs whether quotes mean nothing between tabs, unless the header has some
+   * @param bareTabs whether quotes count only around a whole cell between tabs, unless the header has some
    */
   public static DelimitedRows open(
       InputStream input,
@@ -157,7 +159,14 @@ public final class DelimitedRows extends FileRows {
     }
   }
 
-  private static boolean isBlank(CsvRecord cells) {
+  /** A writer that quotes only where it must leaves the header bare, and writes empty text as "". */
+ private static String unquoted(String cell) {
+   if (cell.length() < 2 || !cell.startsWith("\"") || !cell.endsWith("\"")) { return cell; }
+   String inside = cell.substring(1, cell.length() - 1);
+   return inside.replace("\"\"", "").contains("\"") ? cell : inside.replace("\"\"", "\"");
+ }
+
+private static boolean isBlank(CsvRecord cells) {
     for (int position = 0; position < cells.getFieldCount(); position++) {
       if (!CellText.trim(cells.getField(position)).isEmpty()) {
         return false;
@@ -252,7 +261,8 @@ public final class DelimitedRows extends FileRows {
 
     @Override
     public String cell(int position) {
-      return Objects.requireNonNull(record).getField(position);
+      String cell = Objects.requireNonNull(record).getField(position);
+ return hasQuotes && hasBareQuotes ? unquoted(cell) : cell;
     }
   }
 }

@@ -21,7 +21,7 @@ public final class TableFolder {
   private TableFolder() {}
 
   static List<TablePart> parts(Path table) throws IOException {
-    List<TablePart> parts = parts(table, table);
+    List<TablePart> parts = SparkLogs.committedAmong(parts(table, table), TablePart::file);
     Shards.requireAll(parts.stream().map(TablePart::file).toList());
     return parts;
   }
@@ -30,7 +30,8 @@ public final class TableFolder {
    * Those of these files that hold rows, in a format whose files are known by their content. A file
    * is read as a part of any table with a log that it lies in, however it was named.
    */
-  public static List<TablePart> among(List<Path> files) throws IOException {
+  public static List<TablePart> among(List<Path> found) throws IOException {
+ List<Path> files = SparkLogs.committedAmong(found, file -> file);
     Shards.requireAll(files);
     Map<Path, Map<Path, Map<String, String>>> logs = new HashMap<>();
     List<TablePart> parts = new ArrayList<>();

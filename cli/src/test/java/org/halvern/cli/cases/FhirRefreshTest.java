@@ -667,7 +667,8 @@ final class FhirRefreshTest {
     load(patient("new", 2, ""), patient("old", 3, mergedInto("new"))).succeeded();
     load(patient("new", 3, "")).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("new 7.0");
-    load(deletion("Patient/old")).succeeded();
+    assertThat(load(deletion("Patient/old")).expect(2).err()).contains("deletes Patients");
+    sites.load(export(deletion("Patient/old")), "--yes").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("old 7.0");
   }
 

@@ -266,12 +266,17 @@ public final class DerivedTags {
   }
 
   private static String movedDateWord(Event event) {
-    return movedDateWord(event.time()); }
+    return movedDateWord(event.time());
+  }
 
-private static String movedDateWord(long time) { return MOVED_DATE + digest(Long.toString(time)); }
+  private static String movedDateWord(long time) {
+    return MOVED_DATE + digest(Long.toString(time));
+  }
 
-/** Whether an export's cell of tags says that this time is a date alone. */
-static boolean marksDateAlone(String tags, long time) { return tags.contains(MOVED_DATE) && tags.contains(movedDateWord(time)); }
+  /** Whether an export's cell of tags says that this time is a date alone. */
+  static boolean marksDateAlone(String tags, long time) {
+    return tags.contains(MOVED_DATE) && tags.contains(movedDateWord(time));
+  }
 
   private static Map<String, String> freshTags(Event event, String mark) {
     var tags = new TreeMap<>(event.details().tags());

@@ -1,6 +1,5 @@
 package org.halvern.formats;
 
-import org.halvern.formats.table.WrittenIds;
 import com.google.common.collect.Sets;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.DelimitedRows;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
+import org.halvern.formats.table.WrittenIds;
 import org.halvern.formats.table.WrittenTimes;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -140,14 +140,19 @@ public final class EventFileReader implements Closeable {
     }
 
     private Event read(Row row, UnaryOperator<String> rule) {
-      return EventFields.parse(field -> text(row, field, rule), text -> time(text, row), row.numbers()::parse); }
+      return EventFields.parse(
+          field -> text(row, field, rule), text -> time(text, row), row.numbers()::parse);
+    }
 
-/** A date alone is the same in every zone, even where an export has written it as a time. */
-private DatedTime time(String text, Row row) {
-  DatedTime time = time(text);
-  return position(Field.TAGS) >= 0 && text.endsWith("Z") && DerivedTags.marksDateAlone(row.cell(position(Field.TAGS)), time.time())
-   ? WrittenTimes.parseDated(text, notation.inUtc()) : time;
-}
+    /** A date alone is the same in every zone, even where an export has written it as a time. */
+    private DatedTime time(String text, Row row) {
+      DatedTime time = time(text);
+      return position(Field.TAGS) >= 0
+              && text.endsWith("Z")
+              && DerivedTags.marksDateAlone(row.cell(position(Field.TAGS)), time.time())
+          ? WrittenTimes.parseDated(text, notation.inUtc())
+          : time;
+    }
 
     private boolean mayHaveBeenBare(Row row) {
       if (!text(row, Field.ID, CellText::trim).isBlank()) {
@@ -219,14 +224,17 @@ private DatedTime time(String text, Row row) {
   }
 
   private static boolean isSpoiltId(Field field, String text) {
- return (field == Field.ID || field == Field.PATIENT || field == Field.VISIT_KEY) && WrittenIds.isSpoilt(text); }
+    return (field == Field.ID || field == Field.PATIENT || field == Field.VISIT_KEY)
+        && WrittenIds.isSpoilt(text);
+  }
 
-private String cleaned(Field field, String cell, UnaryOperator<String> rule) {
+  private String cleaned(Field field, String cell, UnaryOperator<String> rule) {
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;
     }
     String text = CellText.trim(cell);
-    if (isSpoiltId(field, text)) { throw new BadField(field, text, WrittenIds.problemOf(text, notation.decimalMark()));
+    if (isSpoiltId(field, text)) {
+      throw new BadField(field, text, WrittenIds.problemOf(text, notation.decimalMark()));
     }
     if (field == Field.PATIENT && !CellText.isNull(text)) {
       EventFields.checkNamesSomeone(text);

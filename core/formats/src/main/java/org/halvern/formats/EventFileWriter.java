@@ -1,6 +1,5 @@
 package org.halvern.formats;
 
-import org.halvern.formats.table.WrittenIds;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.Closeable;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.halvern.formats.table.CellText;
+import org.halvern.formats.table.WrittenIds;
 import org.halvern.model.Event;
 
 /** Writes an event file that {@link EventFileReader} reads back as the same events. */

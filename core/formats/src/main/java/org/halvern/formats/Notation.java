@@ -24,6 +24,11 @@ public record Notation(
     return new Notation(ZoneOffset.UTC, dateOrder, decimalMark, encoding);
   }
 
+  /** With that mark, unless the owner has named one. */
+  public Notation orDecimalMark(@Nullable DecimalMark mark) {
+    return decimalMark == null ? new Notation(zone, dateOrder, mark, encoding) : this;
+  }
+
   /** How to read 01/02/2024. */
   public enum DateOrder {
     DMY,

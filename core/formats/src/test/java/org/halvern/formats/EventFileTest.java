@@ -142,7 +142,8 @@ class EventFileTest {
   @Test
   void idsThatWereSpoiltAreRefusedUnlessAnExportWroteThem() throws IOException {
     for (String id : List.of("#REF!", "1.2345678901234568E17", "12345678901234568.0")) {
-      assertThatThrownBy(() -> read("patient,code,time\n" + id + ",A,2024-01-01\n")).hasMessageContaining("spreadsheet");
+      assertThatThrownBy(() -> read("patient,code,time\n" + id + ",A,2024-01-01\n"))
+          .hasMessageContaining("spreadsheet");
       List<Event> meant = read("patient,code,time\n " + id + ",A,2024-01-01\n");
       assertThat(read(write("a.csv", meant))).isEqualTo(meant);
     }

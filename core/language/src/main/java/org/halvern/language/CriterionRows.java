@@ -171,7 +171,10 @@ record CriterionRows(
     private int parts;
 
     @Nullable CriterionRows rowsOf(Selector selector) {
-      Form form = FORMS.get(of(selector));
+      String shape = of(selector);
+      // CDM 6.0 has its deaths in the table of persons.
+      Form form =
+          FORMS.get(shape.equals("(death|death)") && tables.remove(PERSONS) ? "death" : shape);
       if (form == null || tables.size() != 1) {
         return null;
       }

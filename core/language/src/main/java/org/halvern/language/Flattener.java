@@ -147,7 +147,12 @@ final class Flattener {
         Selector rows =
             flatten(tagged.of(), AsWritten.qualifiersOf(tagged.values().iterator().next()));
         if (!(rows instanceof Selector.Prefix) && AsWritten.TABLES.containsAll(tagged.values())) {
-          ofTables.add(rows);
+          // CDM 6.0 has its deaths in the table of persons.
+          ofTables.add(
+              tagged.values().contains("death")
+                  ? new Selector.Measured(
+                      rows, new Measure.TagNotIn(AsWritten.TABLE, Set.of(CriterionRows.PERSONS)))
+                  : rows);
         }
         yield tagged.on(rows);
       }

@@ -68,9 +68,9 @@ public final class AsWritten {
           "drug_era",
           "dose_era");
 
-  /** Their rows end on the next day, whatever they say. */
+  /** Their rows end on the next day, whatever they say. A person's may be a death. */
   private static final Set<String> OF_ONE_DAY =
-      Set.of("procedure_occurrence", "measurement", "observation", "specimen", "death");
+      Set.of("procedure_occurrence", "measurement", "observation", "specimen", "death", "person");
 
   /** Their rows end after the supply, or else on the next day, unless they say when. */
   private static final Set<String> WITH_DEFAULT_END =

@@ -118,6 +118,10 @@ public final class Entry {
     }
   }
 
+  public boolean hasFacts() {
+    return skipped.isEmpty() && !facts.isEmpty();
+  }
+
   public String table() {
     return table;
   }

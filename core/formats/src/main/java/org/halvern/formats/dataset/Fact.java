@@ -54,8 +54,8 @@ public final class Fact {
   boolean isStillThere;
   boolean mayBePlaceholder;
 
- /** Of an admission whose discharge has no row yet. Only its stay is an open span. */
- boolean isUnderWay;
+  /** Of an admission whose discharge has no row yet. Only its stay is an open span. */
+  boolean isUnderWay;
 
   /** Of an unfinished stay as release 0.2 read it. */
   boolean holdsEveryLaterWard;
@@ -143,11 +143,13 @@ public final class Fact {
   }
 
   /** Gives a number that was read from text the sign that another cell has, unless it has one. */
- public void orBound(Bound stated) {
-   if (!Double.isNaN(value) && bound.equals(Bound.EXACT)) { bound = Mended.in05(stated, () -> Bound.EXACT); }
- }
+  public void orBound(Bound stated) {
+    if (!Double.isNaN(value) && bound.equals(Bound.EXACT)) {
+      bound = Mended.in05(stated, () -> Bound.EXACT);
+    }
+  }
 
-/** An empty value gives no tag, and the last value of a key counts. */
+  /** An empty value gives no tag, and the last value of a key counts. */
   public Fact tag(String key, String text) {
     tags = withTag(tags, key, text);
     return this;

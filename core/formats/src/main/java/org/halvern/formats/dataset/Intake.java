@@ -48,6 +48,12 @@ public final class Intake {
   /** In place of a file's number, for a row that only an earlier load had. */
   static final int KEPT = -1;
 
+  /** The note of whose rules the kept rows were last read by. Release 0.4 left none. */
+  private static final String READ_BY = "read by the rules of";
+
+  /** Raise it with each release that reads some row otherwise. */
+  private static final String RULES = "0.5";
+
   private final EventMaker maker;
   private final Outlets outlets;
   private final Terms terms;
@@ -61,6 +67,8 @@ public final class Intake {
   private final Declared declared = new Declared();
   private final List<String> warnings = new ArrayList<>();
   private final VisitMap visitMap;
+  private final TextMarks textMarks;
+  private final boolean hasOtherRules;
 
   private Review review = outcomes -> outcomes;
   private final List<Reading> whileSettling = new ArrayList<>();
@@ -81,6 +89,17 @@ public final class Intake {
     this.siteChooser = new SiteChooser(sinks.getFirst().size(), terms.seed());
     this.progress = progress;
     visitMap = new VisitMap(kept.notes());
+    textMarks = new TextMarks(kept.notes());
+    hasOtherRules = !kept.isFirst() && !RULES.equals(kept.notes().get(READ_BY));
+  }
+
+  /** Whether an earlier release kept the rows, so that this load reads all of them again. */
+  public boolean hasOtherRules() {
+    return hasOtherRules;
+  }
+
+  public TextMarks textMarks() {
+    return textMarks;
   }
 
   public Terms terms() {
@@ -103,12 +122,14 @@ public final class Intake {
   /** Runs the reading, and then writes the events. Once only. */
   public void takeAll(Reading reading) throws IOException {
     try (piles) {
-      if (visitMap.changesKept()) {
+      if (hasOtherRules || visitMap.changesKept()) {
         kept.sendAll();
       }
       reading.run();
       warnings.addAll(visitMap.warnings());
       visitMap.keep();
+      textMarks.keepIn(kept.notes());
+      kept.notes().put(READ_BY, RULES);
       endReading();
       if (piledRows > 0) {
         progress.beginEvents(piledRows);

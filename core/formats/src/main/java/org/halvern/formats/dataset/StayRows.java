@@ -1,6 +1,5 @@
 package org.halvern.formats.dataset;
 
-import org.halvern.formats.table.Release;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.halvern.formats.table.Release;
 
 /** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
 final class StayRows {
@@ -68,18 +68,26 @@ final class StayRows {
               .map(entry -> entry.visit)
               .collect(toSet());
       pairByTime(marks, admitted);
-      pairInFileOrder(entries); }
- markUnderWay(entries, marks); }
+      pairInFileOrder(entries);
+    }
+    markUnderWay(entries, marks);
+  }
 
- /** A later discharge shows that the patient has left, even if it has another stay's id. */
- private static void markUnderWay(List<Entry> entries, List<Mark> marks) {
-   Mark last = marks.stream().filter(Mark::ends).max(IN_TIME).orElse(null);
-   for (Entry entry : entries) { for (Fact fact : entry.facts) {
-     boolean awaitsEnd = fact.edge == Edge.START || (fact.part != null && fact.has(Codes.ADMISSION));
-     fact.isUnderWay = awaitsEnd && fact.end == null && entry.rules == Release.CURRENT
-        && (last == null || last.date() <= new Mark(entry, fact).date());
-   } }
- }
+  /** A later discharge shows that the patient has left, even if it has another stay's id. */
+  private static void markUnderWay(List<Entry> entries, List<Mark> marks) {
+    Mark last = marks.stream().filter(Mark::ends).max(IN_TIME).orElse(null);
+    for (Entry entry : entries) {
+      for (Fact fact : entry.facts) {
+        boolean awaitsEnd =
+            fact.edge == Edge.START || (fact.part != null && fact.has(Codes.ADMISSION));
+        fact.isUnderWay =
+            awaitsEnd
+                && fact.end == null
+                && entry.rules == Release.CURRENT
+                && (last == null || last.date() <= new Mark(entry, fact).date());
+      }
+    }
+  }
 
   private static void pairById(List<Mark> marks) {
     Map<String, List<Mark>> ends =

@@ -115,6 +115,7 @@ public final class TableLoad {
     var staging = new TableStaging(intake, reader, tables, /* mayPutOff= */ standsAlone);
     long staged = staging.stageAll();
     store.notes().put(LAYOUTS, cells.written());
+    settleTextMark(format);
     intake.progress().beginEvents(staged);
     if (standsAlone) {
       intake.endReading();
@@ -134,6 +135,24 @@ public final class TableLoad {
               recodedPatients.sum()));
     }
     stops.tell(intake.declared(), List.copyOf(intake.tallies().keySet()));
+  }
+
+  private void settleTextMark(TableFormat format) throws IOException {
+    TextMarks marks = intake.textMarks();
+    if (intake.hasOtherRules() && !store.isAfresh()) {
+      store.forEachOwner(
+          owner -> {
+            for (KeptRow row :
+                RowStore.isShared(owner) ? List.<KeptRow>of() : store.before(owner)) {
+              if (!row.table().equals(CarriedIds.TABLE)
+                  && !(mode == Mode.REPLACE && names.contains(row.table()))) {
+                marks.note(cells.decode(row.body()), format.rulesOf(row.table()).columns());
+              }
+            }
+          });
+    }
+    marks.settle(intake);
+    cells.readTextsBy(marks.settled());
   }
 
   private void settle(String patient, List<StagedRow> staged, TableReader reader)

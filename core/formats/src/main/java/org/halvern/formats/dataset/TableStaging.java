@@ -104,6 +104,7 @@ final class TableStaging {
     if (entry.patient.isEmpty()) {
       return new Read("", intake.ready(reader.entryOf(row, rules.conversion())), null);
     }
+    intake.textMarks().note(row, rules.columns());
     byte[] cells = encoder.convert(row);
     if (isPutOff && row.numbers().mayLearnFrom(cells)) {
       // Only the order of the file tells its decimal mark, which is kept with each row.

@@ -37,7 +37,7 @@ public final class TextResults {
   public record Amount(BoundedValue value, String unit) {}
 
   /** The columns of all formats that may hold any text. */
-  private static final Set<String> FREE_COLUMNS =
+  static final Set<String> FREE_COLUMNS =
       Set.of("value_as_string", "value_source_value", "text_value", "value");
 
   private TextResults() {}
@@ -49,12 +49,14 @@ public final class TextResults {
         || EventFields.hasOnlyNumberChars(text)) {
       return text;
     }
-    Matcher signed = SIGNED.matcher(withPlainSign(text)); return (signed.lookingAt() ? signed.group() : "") + "_".repeat(MAX_ANSWER_CHARS + 1);
+    Matcher signed = SIGNED.matcher(withPlainSign(text));
+    return (signed.lookingAt() ? signed.group() : "") + "_".repeat(MAX_ANSWER_CHARS + 1);
   }
 
   /** The text's sign, if its number is this one by either decimal mark. Any words may follow. */
   public static Bound boundOf(double number, String text) {
-    Matcher signed = SIGNED.matcher(Mended.in05(withPlainSign(text), () -> text)); if (signed.lookingAt()) {
+    Matcher signed = SIGNED.matcher(Mended.in05(withPlainSign(text), () -> text));
+    if (signed.lookingAt()) {
       for (DecimalMark mark : DecimalMark.values()) {
         // The column may be a 32-bit float that was widened.
         if ((float) WrittenNumbers.read(signed.group(2), mark) == (float) number) {
@@ -80,9 +82,11 @@ public final class TextResults {
         .orElse(null);
   }
 
-  private static String withPlainSign(String text) { return OR_EQUAL.matcher(text).replaceFirst("$1="); }
+  private static String withPlainSign(String text) {
+    return OR_EQUAL.matcher(text).replaceFirst("$1=");
+  }
 
-private static @Nullable Amount read(String text, DecimalMark mark) {
+  private static @Nullable Amount read(String text, DecimalMark mark) {
     if (text.length() > MAX_ANSWER_CHARS) {
       return null;
     }

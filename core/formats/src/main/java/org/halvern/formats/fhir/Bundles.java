@@ -23,7 +23,11 @@ final class Bundles {
 
   /** The resource itself, and if it is a Bundle, all that it holds. */
   static List<ObjectNode> open(ObjectNode resource) {
-    if (!Elements.type(resource).equals(TYPE)) { return List.of(isSoftDeleted(resource) ? resource.retain("resourceType", "id", "meta").put(DELETED, true) : resource);
+    if (!Elements.type(resource).equals(TYPE)) {
+      return List.of(
+          isSoftDeleted(resource)
+              ? resource.retain("resourceType", "id", "meta").put(DELETED, true)
+              : resource);
     }
     List<ObjectNode> all = new ArrayList<>(List.of(resource));
     Map<String, String> byFullUrl = new HashMap<>();
@@ -51,14 +55,17 @@ final class Bundles {
   }
 
   /** Azure's exports mark a deleted resource, and have no file of deletions. */
- private static boolean isSoftDeleted(JsonNode resource) {
-   for (JsonNode mark : resource.path("meta").path("extension")) {
-     if (text(mark.path("url")).endsWith("/deleted-state") && text(mark.path("valueString")).equals("soft-deleted")) { return true; }
-   }
-   return false;
- }
+  private static boolean isSoftDeleted(JsonNode resource) {
+    for (JsonNode mark : resource.path("meta").path("extension")) {
+      if (text(mark.path("url")).endsWith("/deleted-state")
+          && text(mark.path("valueString")).equals("soft-deleted")) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private static ObjectNode deletion(JsonNode entry, JsonNode bundle) {
+  private static ObjectNode deletion(JsonNode entry, JsonNode bundle) {
     String url = text(entry.path("request").path("url"));
     FhirReference target = FhirReference.ofUrl(url);
     if (url.contains("?") || target.type().isEmpty() || target.id().isEmpty()) {

@@ -37,31 +37,41 @@ record Copies(Export export, Survey survey, JsonIndex index) {
   }
 
   /** Refuses to leave out a copy or a deletion whose order against the chosen one is in doubt. */
- void requireOrdered(JsonNode resource, Place place) {
-   String type = Elements.type(resource);
-   JsonNode described = describe(resource, place);
-   JsonNode best = index.get(key(resource));
-   Copy copy = copyIn(described);
-   Copy chosen = copyIn(best);
-   String doubt = "";
-   if (copy.isDeletion() != chosen.isDeletion() && copy.orderAgainst(chosen) == 0 && !copy.hasNumberOf(chosen)) {
-     doubt = "one is a deletion, and nothing says which is later";
-   } else if (copy.contradicts(chosen) && !described.path("hash").equals(best.path("hash"))) {
-     doubt = "the higher versionId has the earlier lastUpdated or manifest";
-   }
-   if (!doubt.isEmpty() && (Resources.holdsEvents(type) || References.KEPT.containsKey(type))) {
-     throw export.bad(place, twin(resource, best) + doubt + "; load the older export first, and then the newer");
-   }
- }
+  void requireOrdered(JsonNode resource, Place place) {
+    String type = Elements.type(resource);
+    JsonNode described = describe(resource, place);
+    JsonNode best = index.get(key(resource));
+    Copy copy = copyIn(described);
+    Copy chosen = copyIn(best);
+    String doubt = "";
+    if (copy.isDeletion() != chosen.isDeletion()
+        && copy.orderAgainst(chosen) == 0
+        && !copy.hasNumberOf(chosen)) {
+      doubt = "one is a deletion, and nothing says which is later";
+    } else if (copy.contradicts(chosen) && !described.path("hash").equals(best.path("hash"))) {
+      doubt = "the higher versionId has the earlier lastUpdated or manifest";
+    }
+    if (!doubt.isEmpty() && (Resources.holdsEvents(type) || References.KEPT.containsKey(type))) {
+      throw export.bad(
+          place,
+          twin(resource, best) + doubt + "; load the older export first, and then the newer");
+    }
+  }
 
- private String twin(JsonNode resource, JsonNode best) {
-   return "this %s has the id of the one in %s, line %d, but ".formatted(Elements.type(resource), export.files().get(best.path("file").asInt()), best.path("line").asLong());
- }
+  private String twin(JsonNode resource, JsonNode best) {
+    return "this %s has the id of the one in %s, line %d, but "
+        .formatted(
+            Elements.type(resource),
+            export.files().get(best.path("file").asInt()),
+            best.path("line").asLong());
+  }
 
-/** Refuses to leave out a copy unless it is surely the same as the chosen one, or older. */
+  /** Refuses to leave out a copy unless it is surely the same as the chosen one, or older. */
   void requireOutdated(JsonNode resource, Place place, Patients patients) {
     JsonNode copy = describe(resource, place);
-    JsonNode best = index.get(key(resource)); if (copy.has(Bundles.DELETED) || best.has(Bundles.DELETED)
+    JsonNode best = index.get(key(resource));
+    if (copy.has(Bundles.DELETED)
+        || best.has(Bundles.DELETED)
         || copyIn(best).hasHigherNumberThan(copyIn(copy))) {
       return;
     }
@@ -92,7 +102,8 @@ record Copies(Export export, Survey survey, JsonIndex index) {
         && copy.path("meaning").asInt() != best.path("meaning").asInt()) {
       throw export.bad(
           place,
-          twin(resource, best) + "other codes, and no versionId or lastUpdated says which is later; give each its own id");
+          twin(resource, best)
+              + "other codes, and no versionId or lastUpdated says which is later; give each its own id");
     }
   }
 

@@ -52,21 +52,31 @@ record Copy(long number, long updated, long exported, boolean isDeletion, boolea
         .result();
   }
 
-  /** Positive if the times alone say that this is the later, negative if the earlier, and else 0. */
- int orderInTime(Copy other) { int order = compare(updated, other.updated); return order == 0 ? compare(exported, other.exported) : order; }
+  /**
+   * Positive if the times alone say that this is the later, negative if the earlier, and else 0.
+   */
+  int orderInTime(Copy other) {
+    int order = compare(updated, other.updated);
+    return order == 0 ? compare(exported, other.exported) : order;
+  }
 
- /** A server may count versions anew, as after a migration, and FHIR gives them no order. */
- boolean contradicts(Copy other) { int order = compare(number, other.number);
-   return order * compare(updated, other.updated) < 0 || order * compare(exported, other.exported) < 0; }
+  /** A server may count versions anew, as after a migration, and FHIR gives them no order. */
+  boolean contradicts(Copy other) {
+    int order = compare(number, other.number);
+    return order * compare(updated, other.updated) < 0
+        || order * compare(exported, other.exported) < 0;
+  }
 
-Copy withoutExport() {
+  Copy withoutExport() {
     return new Copy(number, updated, NO_TIME, isDeletion, isSubsetted);
   }
 
   /** A deletion may name the version that it deletes. */
- boolean hasNumberOf(Copy other) { return number > 0 && number == other.number; }
+  boolean hasNumberOf(Copy other) {
+    return number > 0 && number == other.number;
+  }
 
-boolean hasHigherNumberThan(Copy other) {
+  boolean hasHigherNumberThan(Copy other) {
     return compare(number, other.number) > 0;
   }
 

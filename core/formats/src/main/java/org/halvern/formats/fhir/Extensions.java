@@ -49,6 +49,14 @@ final class Extensions {
     return node;
   }
 
+  /** Whether the resource is a diagnosis with no onset, which its asserted date would date. */
+  static boolean mayHaveDated(JsonNode resource) {
+    return List.of("Condition", "AllergyIntolerance").contains(Elements.type(resource))
+        && resource.has("code")
+        && Elements.first(resource, "onsetDateTime", "onsetPeriod", "onsetAge", "onsetRange")
+            .isMissingNode();
+  }
+
   private static void addStart(ObjectNode resource) {
     for (String time : ClinicalResources.timesOf(Elements.type(resource))) {
       JsonNode element =

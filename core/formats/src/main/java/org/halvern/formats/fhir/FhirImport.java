@@ -43,7 +43,8 @@ public final class FhirImport {
       @Nullable Staged staged,
       List<Intake.Ready> rows,
       boolean holdsEvents,
-      String lacks) {}
+      String lacks,
+      List<String> deletedPatients) {}
 
   private final Export export;
   private final Manifests manifests;
@@ -92,7 +93,8 @@ public final class FhirImport {
             new StandIns(intake.terms().isErased()));
     try (var survey = new Survey();
         var index = new JsonIndex()) {
-      survey.read(export);
+      survey.read(
+          export, resource -> FhirResults.noteTexts(resource, notation, intake.textMarks()));
       manifests.requireAllIn(export, survey);
       files.manifests().forEach(intake::consulted);
       files.duplicates().keySet().forEach(intake::consulted);
@@ -125,6 +127,7 @@ public final class FhirImport {
       hasHistory = kept.layOver(server);
     }
     learn();
+    settleTextMark();
     kept.requireOneServer(patients);
     convert(hasHistory);
     if (kept.isFirst()) {
@@ -186,6 +189,17 @@ public final class FhirImport {
     }
   }
 
+  private void settleTextMark() throws IOException {
+    if (intake.hasOtherRules()) {
+      kept.read(
+          _ -> true,
+          (_, resource) -> resource,
+          resource ->
+              FhirResults.noteTexts(resource, Trimmed.notationOf(resource), intake.textMarks()));
+    }
+    intake.textMarks().settle(intake);
+  }
+
   /** Passes on the copy that counts of each resource of these types. */
   private void readEach(Set<String> types, Pipeline.Sink<JsonNode> sink) throws IOException {
     export.read(
@@ -229,6 +243,10 @@ public final class FhirImport {
           if (!converted.lacks().isEmpty() && kept.mayHaveLost(copy)) {
             lacks.noteOfKept(converted.lacks());
           }
+          if (intake.hasOtherRules() && Extensions.mayHaveDated(resource)) {
+            lacks.noteLostExtensions();
+          }
+          lacks.noteDeleted(deletedPatientsOf(converted));
           return converted.holdsEvents() ? ready(converted) : List.<Intake.Ready>of();
         },
         rows -> {
@@ -245,8 +263,21 @@ public final class FhirImport {
   }
 
   private Resources resourcesIn(Notation written, boolean hasHistory) {
-    var encounters = new Encounters(references, intake.visitMap(), written);
+    var encounters =
+        new Encounters(
+            references, intake.visitMap(), written.orDecimalMark(intake.textMarks().settled()));
     return new Resources(patients, encounters, intake.siteChooser(), hasHistory);
+  }
+
+  /** Those for whom a resource gives events, though this export deletes their Patient. */
+  private List<String> deletedPatientsOf(Converted converted) {
+    return !survey.hasDeletions()
+        ? List.of()
+        : converted.entries().stream()
+            .filter(Entry::hasFacts)
+            .map(Entry::patient)
+            .filter(id -> survey.hasDeletionOf(id) && !patients.isInExport(id))
+            .toList();
   }
 
   private List<Intake.Ready> ready(Converted converted) {
@@ -258,7 +289,7 @@ public final class FhirImport {
     String id = Elements.id(resource);
     Staged staged = kept.isFirst() ? staged(resource, file) : null;
     if (resource.has(Bundles.DELETED) || type.equals(Bundles.TYPE)) {
-      return new Read(type, id, resource, staged, List.of(), false, "");
+      return new Read(type, id, resource, staged, List.of(), false, "", List.of());
     }
     Converted converted = converted(resources, resource, manifests.time());
     return new Read(
@@ -268,7 +299,8 @@ public final class FhirImport {
         staged,
         ready(converted),
         converted.holdsEvents(),
-        isStrayWard(resource, resources) ? "Encounter" : converted.lacks());
+        isStrayWard(resource, resources) ? "Encounter" : converted.lacks(),
+        deletedPatientsOf(converted));
   }
 
   /**
@@ -288,6 +320,7 @@ public final class FhirImport {
       } else if (References.KEPT.containsKey(read.type)) {
         copies.requireOutdatedOrAlike(read.whole, place);
       }
+      copies.requireOrdered(read.whole, place);
       skip("the export has it again, in the same or a later version", place);
       return;
     }
@@ -303,6 +336,7 @@ public final class FhirImport {
     } else if (read.whole.has(Bundles.DELETED)) {
       skip("it is a deletion, which takes back the resource's events", place);
     } else {
+      lacks.noteDeleted(read.deletedPatients);
       if (!read.lacks.isEmpty()) {
         lacks.note(read.lacks, export, place);
       }

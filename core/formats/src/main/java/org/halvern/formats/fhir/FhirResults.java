@@ -7,6 +7,7 @@ import static org.halvern.formats.fhir.Elements.text;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.formats.BoundedValue;
 import org.halvern.formats.EventFields;
@@ -14,6 +15,7 @@ import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.dataset.TextMarks;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.model.Bound;
 import org.halvern.model.Units;
@@ -21,6 +23,10 @@ import org.halvern.model.Units;
 /** Reads the result of an observation, of one of its components, or of a report. */
 final class FhirResults {
   private static final String UCUM = "http://unitsofmeasure.org";
+
+  /** What {@link #noteTexts} reads. */
+  static final Set<String> WITH_TEXTS =
+      Set.of("valueString", "valueCodeableConcept", "referenceRange", "component", "contained");
 
   private FhirResults() {}
 
@@ -61,6 +67,18 @@ final class FhirResults {
     fact.tag(Tags.RANGE_LOW, limit(normal.low(), unit));
     fact.tag(Tags.RANGE_HIGH, limit(normal.high(), unit));
     fact.tags("interpretation", Elements.words(result.path("interpretation")));
+  }
+
+  /** Tells of the numbers in text that a resource has, with its parts. */
+  static void noteTexts(JsonNode result, Notation notation, TextMarks marks) {
+    marks.noteResult(text(result.path("valueString")), notation);
+    marks.noteResult(text(result.path("valueCodeableConcept").path("text")), notation);
+    JsonNode range = NormalRange.elementOf(result);
+    if (range.has("text") && NormalRange.isInText(range)) {
+      marks.noteNumbers(text(range.path("text")), notation);
+    }
+    result.path("component").forEach(part -> noteTexts(part, notation, marks));
+    result.path("contained").forEach(part -> noteTexts(part, notation, marks));
   }
 
   /** Returns the unit that it has taken. */

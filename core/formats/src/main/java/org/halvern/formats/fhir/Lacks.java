@@ -3,8 +3,11 @@ package org.halvern.formats.fhir;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.source.Declared;
 
@@ -14,6 +17,17 @@ final class Lacks {
 
   /** The first for each type that is lacked. */
   private final Map<String, String> stops = new HashMap<>();
+
+  private final Set<String> deletedPatients = new HashSet<>();
+  private boolean hasLostExtensions;
+
+  synchronized void noteDeleted(List<String> patients) {
+    deletedPatients.addAll(patients);
+  }
+
+  synchronized void noteLostExtensions() {
+    hasLostExtensions = true;
+  }
 
   synchronized void note(String type, Export export, Place place) {
     counts.add(type);
@@ -37,6 +51,17 @@ final class Lacks {
   }
 
   synchronized void declareTo(Declared declared) {
+    if (!deletedPatients.isEmpty()) {
+      declared.stop(
+          ("This export deletes Patients (%d) whose other resources stay, and would keep them in cohorts. Put those resources' deletions beside its files,"
+                  + " or give --yes to keep their events, with no birth or sex")
+              .formatted(deletedPatients.size()));
+    }
+    if (hasLostExtensions) {
+      declared.stop(
+          "Release 0.4 kept diagnoses of this source that have no onset, and dropped their extensions, which may have dated them."
+              + " Send a whole export with --replace, or give --yes if the server writes no assertedDate");
+    }
     for (Multiset.Entry<String> type : counts.entrySet()) {
       declared.stop(String.valueOf(stops.get(type.getElement())));
       declared.error(

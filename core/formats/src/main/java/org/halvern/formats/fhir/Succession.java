@@ -42,10 +42,14 @@ final class Succession {
     } else if (replaces || now.isFullerThan(before)) {
       return true;
     } else if (now.contradicts(before)) {
- if (!sent.saysTheSameAs(kept)) { stops.add(("This export and an earlier load differ in a %s, and the copy with the higher versionId has the earlier lastUpdated or manifest."
-  + " Send a whole export with --replace, or give --yes to go by the times").formatted(sent.type())); }
- return now.orderInTime(before) > 0;
-} else if (order != 0) {
+      if (!sent.saysTheSameAs(kept)) {
+        stops.add(
+            ("This export and an earlier load differ in a %s, and the copy with the higher versionId has the earlier lastUpdated or manifest."
+                    + " Send a whole export with --replace, or give --yes to go by the times")
+                .formatted(sent.type()));
+      }
+      return now.orderInTime(before) > 0;
+    } else if (order != 0) {
       return order > 0;
     } else if (before.isDeletion()) {
       return now.isDeletion() ? now.time() > before.time() : restores(now, kept);

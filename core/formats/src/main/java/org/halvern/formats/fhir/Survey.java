@@ -7,12 +7,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.halvern.formats.dataset.ScratchIndex;
 
 /** The first, shallow pass over an export: which resources it has, where, and how often. */
 final class Survey implements AutoCloseable {
   private static final Set<String> FIELDS =
-      Set.of("id", "meta", "subject", "patient", "encounter", "context", "partOf", "effectiveDateTime");
+      Set.of(
+          "id",
+          "meta",
+          "subject",
+          "patient",
+          "encounter",
+          "context",
+          "partOf",
+          "effectiveDateTime");
 
   private static final int ONCE = 0;
   private static final int REPEATED = 1;
@@ -43,14 +52,21 @@ final class Survey implements AutoCloseable {
   private final Set<String> helpers = new HashSet<>();
   private final BitSet filesWithRepeats = new BitSet();
   private final Map<String, Boolean> hasLastPage = new HashMap<>();
+  private final Set<String> deletedPatients = new HashSet<>();
   private boolean hasDeletions;
 
-  void read(Export export) throws IOException {
+  /**
+   * @param texts is shown each resource with its results in text, on any thread
+   */
+  void read(Export export, Consumer<JsonNode> texts) throws IOException {
     Set<String> repeatedTypes = new HashSet<>();
     export.read(
         _ -> true,
-        (_, field) -> FIELDS.contains(field),
-        (resource, _) -> firstPass(resource),
+        (_, field) -> FIELDS.contains(field) || FhirResults.WITH_TEXTS.contains(field),
+        (resource, _) -> {
+          texts.accept(resource);
+          return firstPass(resource);
+        },
         (firstPass, place) -> {
           note(firstPass, place.file());
           if (!firstPass.id.isEmpty() && isRepeat(firstPass.type + "/" + firstPass.id)) {
@@ -91,6 +107,10 @@ final class Survey implements AutoCloseable {
     return helpers.contains(type);
   }
 
+  boolean hasDeletionOf(String patient) {
+    return deletedPatients.contains(patient);
+  }
+
   boolean hasDeletions() {
     return hasDeletions;
   }
@@ -110,6 +130,8 @@ final class Survey implements AutoCloseable {
     hasDeletions |= firstPass.deleted;
     if (!firstPass.deleted) {
       counts.merge(firstPass.type, 1L, Long::sum);
+    } else if (firstPass.type.equals("Patient")) {
+      deletedPatients.add(firstPass.id);
     }
     if (firstPass.subject.type().equals("Patient") && !firstPass.subject.id().isEmpty()) {
       servers.note(firstPass.subject, firstPass.visit);

@@ -96,7 +96,7 @@ final class MedsCodes {
   private final Function<String, @Nullable Metadata> metadata;
   private final Map<String, CodeMeaning> meanings = new ConcurrentHashMap<>();
   private final Map<String, CodeMeaning> meaningsOf04 = new ConcurrentHashMap<>();
-private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
+  private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
   private final Map<String, String> stems = new ConcurrentHashMap<>();
 
   MedsCodes(Function<String, @Nullable Metadata> metadata) {
@@ -105,11 +105,14 @@ private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
 
   /** Any thread may call it. */
   CodeMeaning of(String code) {
-    return Mended.isBefore04()
-        ? of03(code)
-        : Mended.in04(since04(code), () -> of03(code)); }
+    return Mended.isBefore04() ? of03(code) : Mended.in04(since04(code), () -> of03(code));
+  }
 
-private CodeMeaning since04(String code) { return Mended.in05(remembered(meanings, code, _ -> find(code, /* asOf04= */ false)), () -> remembered(meaningsOf04, code, _ -> find(code, /* asOf04= */ true))); }
+  private CodeMeaning since04(String code) {
+    return Mended.in05(
+        remembered(meanings, code, _ -> find(code, /* asOf04= */ false)),
+        () -> remembered(meaningsOf04, code, _ -> find(code, /* asOf04= */ true)));
+  }
 
   private CodeMeaning of03(String code) {
     return remembered(meaningsOf03, code, _ -> MedsCodesOf03.of(code, metadataOf(code).parents()));
@@ -141,7 +144,8 @@ private CodeMeaning since04(String code) { return Mended.in05(remembered(meaning
     Kind edge = removeEdge(parts);
     Metadata known = metadataOf(code);
     known = known.equals(Metadata.NONE) ? metadataOf(String.join("//", parts)) : known;
-    String unitInCode = !asOf04 && isLongLabWithUnit(parts) ? parts.getLast().strip() : unitIn(code, parts);
+    String unitInCode =
+        !asOf04 && isLongLabWithUnit(parts) ? parts.getLast().strip() : unitIn(code, parts);
     List<String> standard =
         NO_HAPPENING.matcher(upper).matches() || (edge == null && isNoDose(parts, asOf04))
             ? List.of()
@@ -204,8 +208,9 @@ private CodeMeaning since04(String code) { return Mended.in05(remembered(meaning
   }
 
   /** As in MEDICATION//Heparin//Not Given, which may have the drug's NDC after it. */
-  private static boolean isNoDose(List<String> parts, boolean asOf04) { String head = Ascii.toUpperCase(parts.getFirst());
- return (head.equals("MEDICATION") || (head.equals("DRUG") && !asOf04))
+  private static boolean isNoDose(List<String> parts, boolean asOf04) {
+    String head = Ascii.toUpperCase(parts.getFirst());
+    return (head.equals("MEDICATION") || (head.equals("DRUG") && !asOf04))
         && parts.stream()
             .skip(2)
             .anyMatch(
@@ -223,11 +228,16 @@ private CodeMeaning since04(String code) { return Mended.in05(remembered(meaning
   }
 
   /** As LAB//LOINC//2160-0//mg/dL is. */
- private static boolean isLongLabWithUnit(List<String> parts) { String last = parts.getLast();
- return parts.size() > 3 && Ascii.equalsIgnoreCase(parts.getFirst(), "LAB") && !last.equals(UNKNOWN)
-   && (StandardCodes.isWellKnown(parts.get(parts.size() - 3), parts.get(parts.size() - 2)) || (last.contains("/") && UnitNames.isUnit(last))); }
+  private static boolean isLongLabWithUnit(List<String> parts) {
+    String last = parts.getLast();
+    return parts.size() > 3
+        && Ascii.equalsIgnoreCase(parts.getFirst(), "LAB")
+        && !last.equals(UNKNOWN)
+        && (StandardCodes.isWellKnown(parts.get(parts.size() - 3), parts.get(parts.size() - 2))
+            || (last.contains("/") && UnitNames.isUnit(last)));
+  }
 
-private static String unitIn(String code, List<String> parts) {
+  private static String unitIn(String code, List<String> parts) {
     Matcher last = ENDS_IN_UNIT.matcher(code);
     Matcher brackets = UNIT_IN_BRACKETS.matcher(code);
     String unit = "";

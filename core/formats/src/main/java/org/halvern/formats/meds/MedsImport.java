@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.Notation;
@@ -68,6 +71,13 @@ public final class MedsImport {
                   Tags.RANGE_LOW,
                   Tags.RANGE_HIGH))
           .toList();
+
+  /**
+   * Until its release 0.7, the converter of OMOP wrote a drug's concept id here, and since then its
+   * code.
+   */
+  private static final Pattern DRUG_BY_NUMBER =
+      Pattern.compile("RxNorm( Extension)?//\\d+//(start|end)");
 
   // The kept metadata.
   private static final String CODES = "code";
@@ -153,24 +163,44 @@ public final class MedsImport {
         store.notes().containsKey(PREVIOUS_CODES)
             ? codesOf(SharedRows.now(store, PREVIOUS_CODES))
             : null;
+    Map<String, String> known = SharedRows.now(store, CODES);
+    var hasStopped = new AtomicBoolean();
+    Consumer<String> check =
+        code -> {
+          if (known.isEmpty()
+              && DRUG_BY_NUMBER.matcher(code).matches()
+              && !hasStopped.getAndSet(true)) {
+            intake
+                .declared()
+                .stop(
+                    "the number in a code like RxNorm//N//start may be an RxNorm code or an OMOP concept id, and the data set has no metadata that says which."
+                        + " Put metadata/codes.parquet beside its folder data, or give --yes if they are RxNorm codes");
+          }
+        };
     tables.read(
-        format(codesOf(SharedRows.now(store, CODES)), previous, intake.visitMap()),
-        visits -> format(earlier, previous, visits));
+        format(codesOf(known), previous, intake.visitMap(), check),
+        visits -> format(earlier, previous, visits, _ -> {}));
   }
 
   private static MedsCodes codesOf(Map<String, String> metadata) {
     return new MedsCodes(code -> Metadata.parse(metadata.get(code)));
   }
 
+  /**
+   * @param staged is given the code of each of the load's own rows, on any thread
+   */
   private static TableFormat format(
-      MedsCodes codes, @Nullable MedsCodes previous, VisitMap visits) {
+      MedsCodes codes, @Nullable MedsCodes previous, VisitMap visits, Consumer<String> staged) {
     var reading = new MedsImport(codes, previous == null ? codes : previous, visits);
     var rules =
         new Rules(
             TABLE,
             List.of("time", "code"),
             COLUMNS,
-            row -> codes.stemOf(row.literal("code")),
+            row -> {
+              staged.accept(row.literal("code"));
+              return codes.stemOf(row.literal("code"));
+            },
             /* isOnePerPatient= */ false,
             /* sharesKeys= */ true,
             MedsImport::bareEntry,
@@ -206,10 +236,11 @@ public final class MedsImport {
     }
     Entry entry = bareEntry(row).inVisit(visitOf(row));
     if (meaning.part() == RowPart.Kind.END && lacksTimeOfEdge(row)) {
- // It neither ends a span nor says when anything happened.
- entry.add(null).code(meaning.codes().getLast());
- return entry; }
-Fact fact = fact(row, meaning, entry);
+      // It neither ends a span nor says when anything happened.
+      entry.add(null).code(meaning.codes().getLast());
+      return entry;
+    }
+    Fact fact = fact(row, meaning, entry);
     boolean isReserved =
         meaning.part() == null
             && (meaning.role() == Role.BIRTH || meaning.codes().equals(List.of("MEDS_DEATH")));
@@ -227,10 +258,14 @@ Fact fact = fact(row, meaning, entry);
   }
 
   /** Whether the row is a start or an end, and has no time. */
- private boolean lacksTimeOfEdge(Row row) { String code = row.literal("code");
- return !codes.stemOf(code).equals(code) && OmopTimes.cell(row, "time") == null && Mended.in05(true, () -> false); }
+  private boolean lacksTimeOfEdge(Row row) {
+    String code = row.literal("code");
+    return !codes.stemOf(code).equals(code)
+        && OmopTimes.cell(row, "time") == null
+        && Mended.in05(true, () -> false);
+  }
 
-private static String visitOf(Row row) {
+  private static String visitOf(Row row) {
     if (row.position("hadm_id") >= 0 || row.position("visit_id") >= 0) {
       return row.reference(row.position("hadm_id") >= 0 ? "hadm_id" : "visit_id");
     }
@@ -255,7 +290,8 @@ private static String visitOf(Row row) {
       case INTENSIVE_CARE -> entry.add(time).until(end).intensiveCare();
       case DISCHARGE -> entry.add(time).endsStay();
       // A row with no time holds for the whole life, as the sex does.
-      case PLAIN -> time == null && !lacksTimeOfEdge(row) ? entry.sex("") : entry.add(time).until(end);
+      case PLAIN ->
+          time == null && !lacksTimeOfEdge(row) ? entry.sex("") : entry.add(time).until(end);
     };
   }
 
@@ -267,7 +303,7 @@ private static String visitOf(Row row) {
       boolean isJoint = row.position("numeric_value") < 0 && row.position("text_value") < 0;
       String column = isJoint ? Mended.in04("value", () -> "text_value") : "text_value";
       TextResults.add(row.text(column), row.decimalMarkOf(column), unit, fact);
- fact.orBound(OPERATORS.getOrDefault(row.text("value_operator"), Bound.EXACT));
+      fact.orBound(OPERATORS.getOrDefault(row.text("value_operator"), Bound.EXACT));
     } else {
       Bound bound = TextResults.boundOf(number, row.text("text_value"));
       Bound stated = OPERATORS.getOrDefault(row.text("value_operator"), bound);

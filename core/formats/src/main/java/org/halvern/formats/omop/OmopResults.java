@@ -49,11 +49,17 @@ final class OmopResults {
                 TextResults.boundOf(number, text), () -> TextResultsOf03.boundOf02(number, text));
       }
       fact.value(number, bound, concepts.unit(row));
- if (!hasSign(text)) { fact.orBound(boundInSource(number, row)); }
+      if (!hasSign(text)) {
+        fact.orBound(boundInSource(number, row));
+      }
     } else if (!text.isEmpty()) {
       DecimalMark mark = row.decimalMarkOf(column);
-      TextResults.Amount amount = TextResults.amount(text, mark); if (amount != null && (hasSign(text) || isOwnText(row) || wasNeverANumber(text))) {
-        TextResults.add(text, mark, concepts.unit(row), fact.tag(AsWritten.VALUE, Tags.NONE)); fact.orBound(bound); fact.orBound(boundInSource(amount.value().value(), row)); } else if (concept == 0 && amount == null) {
+      TextResults.Amount amount = TextResults.amount(text, mark);
+      if (amount != null && (hasSign(text) || isOwnText(row) || wasNeverANumber(text))) {
+        TextResults.add(text, mark, concepts.unit(row), fact.tag(AsWritten.VALUE, Tags.NONE));
+        fact.orBound(bound);
+        fact.orBound(boundInSource(amount.value().value(), row));
+      } else if (concept == 0 && amount == null) {
         TextResults.add(text, mark, "", fact);
       }
     }
@@ -72,9 +78,12 @@ final class OmopResults {
     fact.value(row.number("dose_value"), Bound.EXACT, concepts.unit(row));
   }
 
-  private static Bound boundInSource(double number, Row row) { String text = row.text("value_source_value"); return hasSign(text) ? TextResults.boundOf(number, text) : Bound.EXACT; }
+  private static Bound boundInSource(double number, Row row) {
+    String text = row.text("value_source_value");
+    return hasSign(text) ? TextResults.boundOf(number, text) : Bound.EXACT;
+  }
 
-private static boolean isOwnText(Row row) {
+  private static boolean isOwnText(Row row) {
     return Mended.in03(!row.text("value_as_string").isEmpty(), false);
   }
 

@@ -1,6 +1,5 @@
 package org.halvern.formats.omop;
 
-import org.halvern.formats.table.CellText;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
 import org.halvern.formats.files.FoundFile;
+import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.vocabulary.Relation;

@@ -34,7 +34,7 @@ public final class DelimitedRows extends FileRows {
   private final CsvReader.CsvReaderBuilder parsers = CsvReader.builder();
   private final RowTexts texts;
   private final char separator;
- private final boolean hasBareQuotes;
+  private final boolean hasBareQuotes;
   private final int linesAbove;
   private final WrittenNumbers numbers;
   private RowTexts.@Nullable Piece first;
@@ -52,7 +52,7 @@ public final class DelimitedRows extends FileRows {
     separator = layout.separator();
     char quote = bareTabs && separator == '\t' && !layout.hasQuotes() ? '\0' : '"';
     hasBareQuotes = quote != '"';
-boolean padded = layout.isPadded() && separator != '\t';
+    boolean padded = layout.isPadded() && separator != '\t';
     parsers
         .fieldSeparator(separator)
         .quoteCharacter(quote)
@@ -71,7 +71,8 @@ boolean padded = layout.isPadded() && separator != '\t';
    * Reads up to the header. The caller closes the input.
    *
    * @param expected the names by which to know the header
-   * @param bareTabs whether quotes count only around a whole cell between tabs, unless the header has some
+   * @param bareTabs whether quotes count only around a whole cell between tabs, unless the header
+   *     has some
    */
   public static DelimitedRows open(
       InputStream input,
@@ -159,14 +160,18 @@ boolean padded = layout.isPadded() && separator != '\t';
     }
   }
 
-  /** A writer that quotes only where it must leaves the header bare, and writes empty text as "". */
- private static String unquoted(String cell) {
-   if (cell.length() < 2 || !cell.startsWith("\"") || !cell.endsWith("\"")) { return cell; }
-   String inside = cell.substring(1, cell.length() - 1);
-   return inside.replace("\"\"", "").contains("\"") ? cell : inside.replace("\"\"", "\"");
- }
+  /**
+   * A writer that quotes only where it must leaves the header bare, and writes empty text as "".
+   */
+  private static String unquoted(String cell) {
+    if (cell.length() < 2 || !cell.startsWith("\"") || !cell.endsWith("\"")) {
+      return cell;
+    }
+    String inside = cell.substring(1, cell.length() - 1);
+    return inside.replace("\"\"", "").contains("\"") ? cell : inside.replace("\"\"", "\"");
+  }
 
-private static boolean isBlank(CsvRecord cells) {
+  private static boolean isBlank(CsvRecord cells) {
     for (int position = 0; position < cells.getFieldCount(); position++) {
       if (!CellText.trim(cells.getField(position)).isEmpty()) {
         return false;
@@ -262,7 +267,7 @@ private static boolean isBlank(CsvRecord cells) {
     @Override
     public String cell(int position) {
       String cell = Objects.requireNonNull(record).getField(position);
- return hasQuotes && hasBareQuotes ? unquoted(cell) : cell;
+      return hasQuotes && hasBareQuotes ? unquoted(cell) : cell;
     }
   }
 }

@@ -54,6 +54,7 @@ public final class KeptCells {
 
   private final List<Layout> layouts = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
+  private volatile @Nullable DecimalMark markOfTexts;
 
   /**
    * @param written what {@link #written} gave after the last load, or empty
@@ -62,6 +63,11 @@ public final class KeptCells {
     for (Layout layout : JSON.readValue(written.isEmpty() ? "[]" : written, Layout[].class)) {
       add(layout);
     }
+  }
+
+  /** Gives the decimal mark that the source's results in text have shown, if any. */
+  public void readTextsBy(@Nullable DecimalMark mark) {
+    markOfTexts = mark;
   }
 
   /** What must be kept beside the rows. */
@@ -198,7 +204,7 @@ public final class KeptCells {
     }
   }
 
-  private static final class ReadAgain extends Row {
+  private final class ReadAgain extends Row {
     private final Map<String, Integer> positions;
     private final Cells now;
     private final Cells of03;
@@ -239,6 +245,11 @@ public final class KeptCells {
     @Override
     public WrittenNumbers numbers() {
       return numbers;
+    }
+
+    @Override
+    @Nullable DecimalMark markOfTexts() {
+      return markOfTexts;
     }
 
     @Override

@@ -135,7 +135,18 @@ public abstract class Row {
     if (stated != null) {
       return stated;
     }
-    return literal(column).contains(".") ? DecimalMark.POINT : numbers().usual();
+    DecimalMark usual = literal(column).contains(".") ? DecimalMark.POINT : numbers().usual();
+    DecimalMark settled = markOfTexts();
+    return settled == null
+            || settled == usual
+            || !WrittenNumbers.mayHaveTwoReadings(literal(column))
+        ? usual
+        : Mended.in05(settled, () -> usual);
+  }
+
+  /** That which the source's other results in text have shown, once all are known. */
+  @Nullable DecimalMark markOfTexts() {
+    return null;
   }
 
   /** Seconds since 1970, as release 0.1 read them, or null if it could not. */

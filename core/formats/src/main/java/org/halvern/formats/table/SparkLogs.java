@@ -47,8 +47,10 @@ final class SparkLogs {
       }
     }
     if (committed.isEmpty() && !parts.isEmpty()) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT,
-          "by Spark's log, neither %s nor any other file of its table is committed; copy the table again once its job has ended".formatted(fileOf.apply(parts.getFirst())));
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "by Spark's log, neither %s nor any other file of its table is committed; copy the table again once its job has ended"
+              .formatted(fileOf.apply(parts.getFirst())));
     }
     return committed;
   }
@@ -64,7 +66,8 @@ final class SparkLogs {
         break; // Only partitions lie between a table and its files.
       }
     }
-    Predicate<String> counts = byMarkers.containsKey(folder) ? byMarkers.get(folder) : ofMarkers(folder);
+    Predicate<String> counts =
+        byMarkers.containsKey(folder) ? byMarkers.get(folder) : ofMarkers(folder);
     byMarkers.put(folder, counts);
     return counts.test(nameOf(file));
   }
@@ -76,12 +79,17 @@ final class SparkLogs {
     for (String name : names) {
       if (name.startsWith(COMMITTED)) {
         Path marker = folder.resolve(name);
-        parse(Files.readString(marker), marker).path("removed").forEach(one -> removed.add(one.asText()));
+        parse(Files.readString(marker), marker)
+            .path("removed")
+            .forEach(one -> removed.add(one.asText()));
       }
     }
     return name -> {
       Matcher job = JOB.matcher(name);
-      boolean isPending = job.find() && names.contains("_started_" + job.group(1)) && !names.contains(COMMITTED + job.group(1));
+      boolean isPending =
+          job.find()
+              && names.contains("_started_" + job.group(1))
+              && !names.contains(COMMITTED + job.group(1));
       return !isPending && !removed.contains(name);
     };
   }
@@ -90,7 +98,13 @@ final class SparkLogs {
   private static Set<String> ofStream(Path table) throws IOException {
     Path log = table.resolve(STREAM_LOG);
     Set<String> batches = namesIn(log, 1);
-    long last = batches.stream().map(name -> name.replace(COMPACT, "")).filter(name -> name.matches("\\d{1,18}")).mapToLong(Long::parseLong).max().orElse(0);
+    long last =
+        batches.stream()
+            .map(name -> name.replace(COMPACT, ""))
+            .filter(name -> name.matches("\\d{1,18}"))
+            .mapToLong(Long::parseLong)
+            .max()
+            .orElse(0);
     Set<String> listed = new TreeSet<>();
     boolean isWhole = false;
     for (long batch = last; batch >= 0 && !isWhole; batch--) {
@@ -110,7 +124,9 @@ final class SparkLogs {
     Set<String> present = namesIn(table, Integer.MAX_VALUE);
     for (String name : listed) {
       if (!present.contains(name)) {
-        throw new Refusal(Refusal.Kind.BAD_INPUT, table + " lacks " + name + ", which its " + STREAM_LOG + " lists");
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            table + " lacks " + name + ", which its " + STREAM_LOG + " lists");
       }
     }
     return listed;

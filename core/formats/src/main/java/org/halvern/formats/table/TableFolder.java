@@ -31,7 +31,7 @@ public final class TableFolder {
    * is read as a part of any table with a log that it lies in, however it was named.
    */
   public static List<TablePart> among(List<Path> found) throws IOException {
- List<Path> files = SparkLogs.committedAmong(found, file -> file);
+    List<Path> files = SparkLogs.committedAmong(found, file -> file);
     Shards.requireAll(files);
     Map<Path, Map<Path, Map<String, String>>> logs = new HashMap<>();
     List<TablePart> parts = new ArrayList<>();

@@ -34,9 +34,11 @@ public final class WrittenIds {
   }
 
   /** Whether different ids may have become this text, which would join them. */
- public static boolean isSpoilt(String text) { return CellText.isSpreadsheetError(text) || CellText.isRoundedId(text) || parse(text) == null; }
+  public static boolean isSpoilt(String text) {
+    return CellText.isSpreadsheetError(text) || CellText.isRoundedId(text) || parse(text) == null;
+  }
 
-/** Why {@link #read} gave null, as the rest of a sentence. */
+  /** Why {@link #read} gave null, as the rest of a sentence. */
   public static String problemOf(String text, @Nullable DecimalMark stated) {
     return requireNonNullElse(
         flawOf(text, stated),

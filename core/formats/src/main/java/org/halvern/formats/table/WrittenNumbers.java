@@ -91,6 +91,10 @@ public final class WrittenNumbers {
     }
   }
 
+  static boolean mayHaveTwoReadings(String text) {
+    return TWO_READINGS.matcher(text).find();
+  }
+
   private static BadField twoReadings(String text) {
     return new BadField(Field.VALUE, text, "could have decimals or thousands" + ADVICE);
   }

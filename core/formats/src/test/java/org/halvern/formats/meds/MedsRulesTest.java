@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.Imported;
 import org.halvern.formats.ParquetFiles;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,18 @@ class MedsRulesTest {
         .skip(1)
         .map(example -> example.lines().toList())
         .map(lines -> dynamicTest(lines.getFirst(), () -> check(lines)));
+  }
+
+  @Test
+  void aDrugsNumberWithNoMetadataStopsTheLoad() throws IOException, SQLException {
+    ParquetFiles.write(
+        root.resolve("data/0.parquet"),
+        "SELECT 1 AS subject_id, TIMESTAMP '2020-01-01' AS time, 'RxNorm//1503297//start' AS code");
+
+    assertThat(Imported.from(root).intake().declared().stops())
+        .singleElement()
+        .asString()
+        .contains("concept id");
   }
 
   private void check(List<String> lines) throws IOException, SQLException {

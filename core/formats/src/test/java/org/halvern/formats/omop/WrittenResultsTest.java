@@ -24,16 +24,36 @@ class WrittenResultsTest {
 
   @Test
   void aConceptTableWithTabsMayQuoteSomeCells() throws IOException {
-    new OmopFolder(path).with("concept", "concept_id\tconcept_name\tvocabulary_id\tconcept_code", "5\t\"Open\" 2\" cut\t\"LOINC\"\t\"1-8\"");
+    new OmopFolder(path)
+        .with(
+            "concept",
+            "concept_id\tconcept_name\tvocabulary_id\tconcept_code",
+            "5\t\"Open\" 2\" cut\t\"LOINC\"\t\"1-8\"");
     assertThat(load(",5,,").all("LOINC:1-8")).hasSize(1);
   }
 
   private OmopFolder load(String... results) throws IOException {
     Stream<String> rows = Stream.of(results).map(result -> "7,5,2020-01-01," + result);
-    return new OmopFolder(path).with("observation", Stream.concat(Stream.of(HEADER), rows).toArray(String[]::new)).load();
+    return new OmopFolder(path)
+        .with("observation", Stream.concat(Stream.of(HEADER), rows).toArray(String[]::new))
+        .load();
   }
 
   private static List<String> values(OmopFolder folder) {
-    return folder.all("OMOP:5").stream().map(event -> new BoundedValue(event.value(), event.details().bound()).text()).toList();
+    return folder.all("OMOP:5").stream()
+        .map(event -> new BoundedValue(event.value(), event.details().bound()).text())
+        .toList();
+  }
+
+  @Test
+  void theOtherTextsSettleADecimalMarkOrStopTheLoad() throws IOException {
+    String twoReadings = ",,,\"1,250 mg/dL\"";
+    assertThat(values(load(twoReadings, ",,,\"1,3 mg/dL\"")))
+        .containsExactlyInAnyOrder("1.25", "1.3");
+    assertThat(values(load(twoReadings, ",,,1.3 mg/dL"))).containsExactlyInAnyOrder("1250", "1.3");
+    assertThat(load(twoReadings, ",,,\"1,3 mg/dL\"", ",,,1.3 mg/dL").intake.declared().stops())
+        .singleElement()
+        .asString()
+        .contains("--decimal");
   }
 }

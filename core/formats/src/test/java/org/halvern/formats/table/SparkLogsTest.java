@@ -19,11 +19,15 @@ class SparkLogsTest {
     Path current = write("y=1/part-00000-tid-2-a.csv", "");
     Path failed = write("y=1/part-00000-tid-3-a.csv", "");
     write("y=1/_started_2", "");
-    write("y=1/_committed_2", "{'added':['part-00000-tid-2-a.csv'],'removed':['part-00000-tid-1-a.csv']}");
+    write(
+        "y=1/_committed_2",
+        "{'added':['part-00000-tid-2-a.csv'],'removed':['part-00000-tid-1-a.csv']}");
     write("y=1/_started_3", "");
 
     assertThat(TableFolder.parts(table)).map(TablePart::file).containsExactly(current);
-    assertThat(TableFolder.among(List.of(removed, current, failed))).map(TablePart::file).containsExactly(current);
+    assertThat(TableFolder.among(List.of(removed, current, failed)))
+        .map(TablePart::file)
+        .containsExactly(current);
   }
 
   @Test

@@ -1,0 +1,122 @@
+package org.halvern.formats.dataset;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.halvern.formats.Notation;
+import org.halvern.formats.Notation.DecimalMark;
+import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.formats.table.Row;
+import org.halvern.formats.table.WrittenNumbers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles the decimal mark of results in text that have two readings, as "1,250 mg/dL" has, by the
+ * source's other texts. Any thread may tell it of one.
+ */
+public final class TextMarks {
+  // Among the kept notes.
+  private static final String SETTLED = "decimal mark of texts";
+  private static final String SEEN = "texts with the decimal mark ";
+  private static final String TWO_READINGS = "texts with two readings";
+
+  private static final Pattern NUMBER = Pattern.compile(TextResults.NUMBER);
+
+  /** Beside a number in one of these, the text gives none. */
+  private static final List<String> TYPED_COLUMNS = List.of("value_as_number", "numeric_value");
+
+  private final Map<String, String> earlier;
+  private final Set<DecimalMark> seen = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasTwoReadings;
+  private volatile @Nullable DecimalMark settled;
+
+  TextMarks(Map<String, String> notes) {
+    earlier = Map.copyOf(notes);
+    settled = earlier.containsKey(SETTLED) ? DecimalMark.valueOf(earlier.get(SETTLED)) : null;
+  }
+
+  /** Null if nothing has shown it. */
+  public @Nullable DecimalMark settled() {
+    return settled;
+  }
+
+  void note(Row row, List<String> columns) {
+    for (String column : columns) {
+      String text = TextResults.FREE_COLUMNS.contains(column) ? row.literal(column) : "";
+      if (isMarkedAmount(text)) {
+        boolean isRead =
+            TYPED_COLUMNS.stream()
+                .filter(columns::contains)
+                .allMatch(typed -> row.text(typed).isEmpty());
+        noteNumbers(text, isRead && row.notation().decimalMark() == null);
+      }
+    }
+  }
+
+  /** Prose shows nothing. */
+  public void noteResult(String text, Notation notation) {
+    if (isMarkedAmount(text)) {
+      noteNumbers(text, notation);
+    }
+  }
+
+  /** Of a text that is known to be an amount or a range. */
+  public void noteNumbers(String text, Notation notation) {
+    noteNumbers(text, notation.decimalMark() == null);
+  }
+
+  private static boolean isMarkedAmount(String text) {
+    return (text.contains(",") || text.contains("."))
+        && TextResults.amount(text, DecimalMark.POINT) != null;
+  }
+
+  private void noteNumbers(String text, boolean needsMark) {
+    // A unit such as mL/min/1.73m2 has a point in every country.
+    Matcher number =
+        NUMBER.matcher(text).region(0, text.contains("/") ? text.indexOf('/') : text.length());
+    while (number.find()) {
+      String digits = number.group().replace('\u2212', '-');
+      double byPoint = WrittenNumbers.read(digits, DecimalMark.POINT);
+      double byComma = WrittenNumbers.read(digits, DecimalMark.COMMA);
+      if (Double.isNaN(byPoint) != Double.isNaN(byComma)) {
+        seen.add(Double.isNaN(byPoint) ? DecimalMark.COMMA : DecimalMark.POINT);
+      } else if (needsMark && Double.compare(byPoint, byComma) != 0) {
+        hasTwoReadings = true;
+      }
+    }
+  }
+
+  /** Comes once all of the load's texts are noted, and before any gives an event. */
+  public void settle(Intake intake) {
+    for (DecimalMark mark : DecimalMark.values()) {
+      if (intake.terms().mode() != Mode.REPLACE && earlier.containsKey(SEEN + mark)) {
+        seen.add(mark);
+      }
+    }
+    if (seen.size() > 1 && hasTwoReadings) {
+      intake
+          .declared()
+          .stop(
+              "some results in text have a number like 1,250 or 1.250, and the source's other texts have both decimal points and decimal commas."
+                  + " Say which it has with --decimal point or --decimal comma");
+    }
+    hasTwoReadings |= earlier.containsKey(TWO_READINGS);
+    if (seen.size() == 1 && seen.iterator().next() != settled) {
+      settled = seen.iterator().next();
+      if (earlier.containsKey(TWO_READINGS)) {
+        intake.kept().sendAll();
+      }
+    }
+  }
+
+  void keepIn(Map<String, String> notes) {
+    notes.compute(SETTLED, (_, _) -> settled == null ? null : settled.name());
+    notes.compute(TWO_READINGS, (_, _) -> hasTwoReadings ? "yes" : null);
+    for (DecimalMark mark : DecimalMark.values()) {
+      notes.compute(SEEN + mark, (_, _) -> seen.contains(mark) ? "yes" : null);
+    }
+  }
+}

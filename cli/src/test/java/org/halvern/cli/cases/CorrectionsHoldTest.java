@@ -191,6 +191,16 @@ final class CorrectionsHoldTest {
   }
 
   @Test
+  void aRenumberedExtractThatLacksACorrectedRowsPatientMayBeAPart() throws IOException {
+    load(sites.omop("1," + who + ",41", "2,other,4")).succeeded();
+    Event wrong = retract(POTASSIUM);
+    assertThat(load(sites.omop("12,other,4"), "--replace").expect(2).err())
+        .contains(wrong.id(), "load all parts together");
+    load(sites.omop("12,other,4"), "--replace", "--yes").succeeded();
+    load(sites.omop("22,other,4"), "--replace").succeeded();
+  }
+
+  @Test
   void aRetractedRowOfAnEventFileStopsItsReturnWithAnotherTag() throws IOException {
     String header = "patient,code,time,value,tags";
     String row = who + "," + POTASSIUM + ",2024-01-05,41,status=";

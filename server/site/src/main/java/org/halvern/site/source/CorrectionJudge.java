@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
@@ -367,9 +368,11 @@ final class CorrectionJudge {
   /**
    * Notes the stops, once the whole load is compared. Returns the rows that have left.
    *
+   * @param isRenumbered whether the load gives all of a table's rows new ids
    * @param add is given the corrections that the load makes for further codes of corrected rows
    */
-  List<LeftRow> judge(ReplacedPatients replaced, Consumer<Event> add) {
+  List<LeftRow> judge(
+      ReplacedPatients replaced, Predicate<String> isRenumbered, Consumer<Event> add) {
     List<LeftRow> own = new ArrayList<>();
     try (NewestRows.Finder finder = stored.new Finder()) {
       carried.forEach((id, leftOut) -> follow(id, leftOut, finder, add));
@@ -383,6 +386,10 @@ final class CorrectionJudge {
             && (!request.isOfSomePatients() || replaced.hasPatientOf(one.original))) {
           own.add(one.row);
           noteLeft(one, finder);
+          if (isRenumbered.test(one.original.table())
+              && corrections.find(finder, id).filter(Event::isErased).isEmpty()) {
+            stopIfInAnotherPart(one);
+          }
         }
       }
     }
@@ -419,6 +426,25 @@ final class CorrectionJudge {
     }
     if (!one.original.hasLeft() && !ofAnySource.contains(one.row.id())) {
       corrections.find(finder, one.row.id()).ifPresent(this::stopIfLeftByMerge);
+    }
+  }
+
+  /** A later part would be searched only for the row's date. A share may lack any patient. */
+  private void stopIfInAnotherPart(Corrected one) {
+    if (request.isDataSet()
+        && !isOfResources()
+        && !request.isOfSomePatients()
+        && request.order().kept().dealtOver() <= 1
+        && request.followsKeptRowsOf(one.original.table())
+        && !one.original.hasLeft()
+        && !ofAnySource.contains(one.row.id())
+        && !ofNewEvents.hasAnyFor(one.row)
+        && !ofNewEvents.hasAnyOfItsPatient(one.original)) {
+      request.stop(
+          ("at site %s, the event %s was corrected or retracted by id. This extract renumbers %s,"
+                  + " and has no row of that patient in it. If it is only a part, load all parts"
+                  + " together; if it is whole, give --yes")
+              .formatted(request.site(), one.row.id(), one.original.table()));
     }
   }
 

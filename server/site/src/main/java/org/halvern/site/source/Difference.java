@@ -141,7 +141,7 @@ public final class Difference implements Closeable {
         findings.changesIds |= traces.leaveFor(gone);
         shared.merged().follow(stored);
         visits.followWithMovedCorrections();
-        leftRows = shared.judge().judge(findings.replaced, this::add);
+        leftRows = shared.judge().judge(findings.replaced, this::isRenumbered, this::add);
         candidates = shared.judge().candidates();
       }
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
@@ -355,6 +355,12 @@ public final class Difference implements Closeable {
       unplaced = new Spool(folder);
     }
     unplaced.write(sent);
+  }
+
+  private boolean isRenumbered(String table) {
+    return findings.keptByTable.get(table) == 0
+        && findings.newByTable.get(table) > 0
+        && removedByTable.get(table) > 0;
   }
 
   private void holdVisits(long bytes) {

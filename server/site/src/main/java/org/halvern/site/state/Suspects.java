@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -32,10 +33,14 @@ public final class Suspects {
   /** For each of the {@link LeftRow#keys}, a new event that has it. */
   private final Map<String, Event> newcomers = new ConcurrentHashMap<>();
 
+  private final Set<String> patients;
+  private final Set<String> patientsWithNew = ConcurrentHashMap.newKeySet();
+
   public Suspects(String site, Withdrawals withdrawals, Collection<LeftRow> rows) {
     this.site = site;
     this.withdrawals = withdrawals;
     wanted = rows.stream().flatMap(row -> row.keys().stream()).collect(Collectors.toSet());
+    patients = wanted.stream().map(LeftRow::patientOf).collect(Collectors.toUnmodifiableSet());
   }
 
   /** Such an event says something of its own, so it is no other code for an event, nor has one. */
@@ -83,12 +88,15 @@ public final class Suspects {
 
   /** The digests of the patients whose events may be among them. */
   public Set<String> patients() {
-    return wanted.stream().map(LeftRow::patientOf).collect(Collectors.toSet());
+    return patients;
   }
 
   /** An erased patient's event never counts, so it can double no correction. */
   public void noteNew(Event event) {
     if (!wanted.isEmpty() && !withdrawals.erases(event.patient())) {
+      Optional.of(Original.patientOf(event))
+          .filter(patients::contains)
+          .ifPresent(patientsWithNew::add);
       LeftRow.keysOf(event).stream()
           .filter(wanted::contains)
           .forEach(key -> newcomers.putIfAbsent(key, event));
@@ -97,6 +105,10 @@ public final class Suspects {
 
   public boolean hasAnyFor(LeftRow row) {
     return hasAnyOf(row.keys());
+  }
+
+  public boolean hasAnyOfItsPatient(Original row) {
+    return patientsWithNew.contains(row.patient());
   }
 
   public boolean hasAnyOf(List<String> keys) {

@@ -69,7 +69,7 @@ public final class LedgerClient implements AutoCloseable {
     lateAudit = new LateAudit(node, ledger, audit);
     node.http().alsoAccept(tokens);
     if (node.self().role() != Role.SITE) {
-      new Turns(ledger, this::seen).addTo(node.http());
+      new TurnRoute(ledger, this::seen).addTo(node.http());
     }
     node.rpcServer()
         .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.testify(testimony.get()));

@@ -33,7 +33,7 @@ public record RequestKey(String text, Optional<Turn> turn) {
     String sent = request.header(HEADER);
     return new RequestKey(
         sent == null || sent.isEmpty() ? fresh().text : sent,
-        Optional.ofNullable(request.header(HttpServer.TURN_HEADER)).map(Turns::parse));
+        Optional.ofNullable(request.header(HttpServer.TURN_HEADER)).map(TurnRoute::parse));
   }
 
   /** For an act that shows or destroys something, which the ledger refuses without a turn. */

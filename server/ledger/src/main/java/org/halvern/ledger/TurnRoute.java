@@ -15,7 +15,7 @@ import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 
 /** Gives out the turns that order an admin's acts. See journal/turns-of-an-admin.md. */
-record Turns(Ledger ledger, Supplier<Seen> seen) {
+record TurnRoute(Ledger ledger, Supplier<Seen> seen) {
   void addTo(HttpServer http) {
     http.post(
         HttpServer.TURNS_PATH,

@@ -211,8 +211,8 @@ class ArchitectureTest {
   @Test
   void otherModulesUseOnlyTheApiOfStorage() {
     String api =
-        "BatchOutcome|BulkWriter|CodeUsage|CodeVisitor|CorruptStoreException|EventBatch|EventStore|FrozenStore|MemoryLimit"
-            + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|SourceRows"
+        "BatchOutcome|BulkWriter|CodeUsage|CodeVisitor|CorruptStoreException|Deletions|EventBatch|EventStore|FrozenStore|MemoryLimit"
+            + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|RevisionEdition|SourceRows"
             + "|StoreOptions|StoreStats|StoreView|WatchedCorrections";
     noClasses()
         .that()

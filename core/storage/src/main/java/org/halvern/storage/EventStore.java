@@ -21,7 +21,6 @@ import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.compaction.CompactionPolicy;
 import org.halvern.storage.compaction.Leftovers;
 import org.halvern.storage.compaction.Maintenance;
-import org.halvern.storage.files.Deletions;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.read.ReadCache;
@@ -35,7 +34,6 @@ import org.halvern.storage.state.Visibility;
 import org.halvern.storage.write.LiveBatch;
 import org.halvern.storage.write.OldSpellings;
 import org.halvern.storage.write.Purge;
-import org.halvern.storage.write.RevisionRules.Edition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -64,7 +62,7 @@ public final class EventStore implements AutoCloseable {
   private final PatientFiles patientFiles;
   private List<SegmentFile> filesOfErasedRows = List.of();
   private long rewrittenForRemoval = -1;
-  private Edition edition = Edition.CURRENT;
+  private RevisionEdition edition = RevisionEdition.CURRENT;
   private long lastFullTailNanos = System.nanoTime();
 
   /** A purge replaces it, since it changes what old versions hold. */
@@ -126,7 +124,7 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Chooses the rules for what is applied or adopted from now on. */
-  public void judgeBy(Edition rules) {
+  public void judgeBy(RevisionEdition rules) {
     synchronized (head) {
       edition = rules;
     }

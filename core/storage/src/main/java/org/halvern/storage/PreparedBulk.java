@@ -26,7 +26,6 @@ import org.halvern.storage.state.RowSource;
 import org.halvern.storage.state.StoreHead;
 import org.halvern.storage.state.StoreState;
 import org.halvern.storage.write.RevisionRules;
-import org.halvern.storage.write.RevisionRules.Edition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -87,7 +86,7 @@ public final class PreparedBulk implements AutoCloseable {
           chunk.compareWith(cleared, earlier, groups);
         }
         // Only adoption decides, but the rows that are found stale now need no judging then.
-        var _ = judge(new RevisionRules(cleared, Edition.CURRENT), comparedAt);
+        var _ = judge(new RevisionRules(cleared, RevisionEdition.CURRENT), comparedAt);
       }
     } catch (RuntimeException e) {
       close();
@@ -192,7 +191,7 @@ public final class PreparedBulk implements AutoCloseable {
       StoreHead head,
       long stamp,
       PatientTable patients,
-      Edition edition,
+      RevisionEdition edition,
       Predicate<Event> mustBeNew) {
     if (spent) {
       throw new IllegalStateException("this bulk load was already adopted or closed");

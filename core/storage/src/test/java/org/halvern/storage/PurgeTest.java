@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.storage.write.RevisionRules.Edition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,14 +53,14 @@ final class PurgeTest {
 
   @ParameterizedTest
   @EnumSource
-  void aLoadThatWasPreparedBeforeItRevisesWhatIsLeft(Edition rules) {
+  void aLoadThatWasPreparedBeforeItRevisesWhatIsLeft(RevisionEdition rules) {
     try (var store = EventStore.create(folder.resolve("work"), OPTIONS)) {
       Event repeated = event("r", 2, GOES, "A", 0);
       Event movedBack = event("e", 3, STAYS, "A", 0);
       apply(store, 1, List.of(repeated, event("e", 2, GOES, "A", 0)));
       store.compact();
       store.judgeBy(rules);
-      Event sent = rules == Edition.FIRST ? repeated : repeated.erased().orElseThrow();
+      Event sent = rules == RevisionEdition.FIRST ? repeated : repeated.erased().orElseThrow();
       Path bulk = Fixtures.bulk(folder.resolve("bulk"), List.of(sent, movedBack), OPTIONS);
       try (PreparedBulk prepared = store.prepare(bulk)) {
         store.purge(2, GOING);

@@ -3,8 +3,8 @@ package org.halvern.storage.checkpoint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.halvern.storage.Deletions;
 import org.halvern.storage.PatientTable;
-import org.halvern.storage.files.Deletions;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;
 

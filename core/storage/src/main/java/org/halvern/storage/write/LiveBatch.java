@@ -9,12 +9,12 @@ import org.halvern.model.Event;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventBatch;
 import org.halvern.storage.PatientTable;
+import org.halvern.storage.RevisionEdition;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.state.Content;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.StoreState;
 import org.halvern.storage.state.Tail;
-import org.halvern.storage.write.RevisionRules.Edition;
 import org.jspecify.annotations.Nullable;
 
 /** A batch of events, judged whole against one state before any of it is stored. */
@@ -30,7 +30,8 @@ public final class LiveBatch {
   private final BatchOutcome outcome;
 
   /** The batch will be born at the state's stamp. */
-  public LiveBatch(StoreState state, PatientTable patients, EventBatch events, Edition edition) {
+  public LiveBatch(
+      StoreState state, PatientTable patients, EventBatch events, RevisionEdition edition) {
     this(state, patients, events, new RevisionRules(state, edition));
   }
 

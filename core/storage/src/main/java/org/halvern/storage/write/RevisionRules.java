@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.halvern.model.Event;
+import org.halvern.storage.RevisionEdition;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdLookup;
 import org.halvern.storage.state.Content;
@@ -27,17 +28,10 @@ public final class RevisionRules implements AutoCloseable {
     NEW
   }
 
-  /** An entry of the log is always judged by the rules under which it was written. */
-  public enum Edition {
-    /** Until release 0.4, an erasure's retraction agreed with any content. */
-    FIRST,
-    CURRENT
-  }
-
   private record Found(RowSource source, int row, long revision, long born, boolean waiting) {}
 
   private final StoreState state;
-  private final Edition edition;
+  private final RevisionEdition edition;
   private final Map<RowSource, Kills.Batch> kills = new HashMap<>();
   private final List<Found> history = new ArrayList<>();
   private final IdLookup lookup;
@@ -46,7 +40,7 @@ public final class RevisionRules implements AutoCloseable {
   private boolean restates;
 
   /** Closing it ends the judging. The kills stay. */
-  public RevisionRules(StoreState state, Edition edition) {
+  public RevisionRules(StoreState state, RevisionEdition edition) {
     this.edition = edition;
     this.state = state;
     lookup = new IdLookup(state.segmentFiles());
@@ -55,7 +49,7 @@ public final class RevisionRules implements AutoCloseable {
 
   /** Rules by which the stored revision is new again, whatever its content. */
   static RevisionRules forRestating(StoreState state) {
-    var rules = new RevisionRules(state, Edition.CURRENT);
+    var rules = new RevisionRules(state, RevisionEdition.CURRENT);
     rules.restates = true;
     return rules;
   }
@@ -77,12 +71,12 @@ public final class RevisionRules implements AutoCloseable {
 
   /** For two copies of one revision within a batch. */
   boolean repeats(Event sent, Event earlier) {
-    return sent.sameContent(earlier) || (edition == Edition.FIRST && earlier.isErased());
+    return sent.sameContent(earlier) || (edition == RevisionEdition.FIRST && earlier.isErased());
   }
 
   private boolean repeats(Content sent, Found found) {
     Content earlier = found.source.content(found.row);
-    if (edition == Edition.FIRST && (sent.isErased() || earlier.isErased())) {
+    if (edition == RevisionEdition.FIRST && (sent.isErased() || earlier.isErased())) {
       return true;
     }
     // A repeat takes a waiting row's place, so an erased patient's must not pass for another's.

@@ -26,9 +26,9 @@ import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Write;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.FrozenStore;
+import org.halvern.storage.RevisionEdition;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
-import org.halvern.storage.write.RevisionRules.Edition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -245,7 +245,7 @@ public final class Contents {
       isCostlyToReplay.set(true);
     }
     boolean keepsErasedOut = command.getFormat() > Commands.FIFTH_FORMAT;
-    store.judgeBy(keepsErasedOut ? Edition.CURRENT : Edition.FIRST);
+    store.judgeBy(keepsErasedOut ? RevisionEdition.CURRENT : RevisionEdition.FIRST);
     Withdrawals keptOut = keepsErasedOut ? withdrawals().list() : Withdrawals.NONE;
     List<Verdict> verdicts = new ArrayList<>();
     switch (command.getKindCase()) {

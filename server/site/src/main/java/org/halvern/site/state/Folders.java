@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.halvern.storage.files.Deletions;
+import org.halvern.storage.Deletions;
 
 /** Scratch folders, all of which a restart deletes. */
 public final class Folders {

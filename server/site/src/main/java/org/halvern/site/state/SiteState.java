@@ -13,9 +13,9 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState;
 import org.halvern.site.proto.Verdicts;
 import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.Deletions;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
-import org.halvern.storage.files.Deletions;
 import org.jspecify.annotations.Nullable;
 
 /** The site's state machine: it keeps the current {@link Contents}, which each restore replaces. */

@@ -1,4 +1,4 @@
-package org.halvern.storage.files;
+package org.halvern.storage;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.halvern.storage.files.StoreFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -84,7 +84,7 @@ final class StayRows {
             awaitsEnd
                 && fact.end == null
                 && entry.rules == Release.CURRENT
-                && (last == null || last.date() <= new Mark(entry, fact).date());
+                && (last == null || IN_TIME.compare(last, new Mark(entry, fact)) <= 0);
       }
     }
   }

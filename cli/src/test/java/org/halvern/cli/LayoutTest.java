@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.Role;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,24 @@ class LayoutTest {
       """)
   void sharedHostsArePointedOut(String options) {
     assertThat(layOut(options).succeeded().out()).contains("share their hosts");
+  }
+
+  @Test
+  @KnownBug("the advice")
+  void statusNamesCertificatesThatHaveExpired() throws Exception {
+    layOut("--sites=a --hosts=127.0.0.77 --replicas=1 --ledgers=1 --gateways=1 --first-port=9170").succeeded();
+    Path file = folder.resolve("cluster.yaml");
+    Files.writeString(file, Files.readString(file).replace("tls: false", "") + "tls: true\n");
+    Run.of("bundle", "--dir", folder, "--out", folder.resolve("out")).succeeded();
+    var directory = new ClusterDirectory(folder);
+    for (String node : new String[] {"a-1", "ledger-1", "gateway-1"}) {
+      String expire = "openssl x509 -in $0.crt -CA ca.crt -CAkey $1 -days -1 -out old && mv old $0.crt";
+      String key = directory.secretsDir().resolve("authority.key").toString();
+      var openssl = new ProcessBuilder("sh", "-c", expire, node, key).directory(directory.tlsDir().toFile());
+      assertThat(openssl.start().waitFor()).isZero();
+    }
+
+    assertThat(Run.of("status", "--dir", folder).out()).as("the advice").contains("certificate");
   }
 
   @Test

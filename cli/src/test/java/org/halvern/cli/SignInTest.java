@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.common.ExitCode;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -50,20 +51,6 @@ class SignInTest extends WorkbenchFixture {
     return ask(token, "--json").expect(ExitCode.FAILED).err();
   }
 
-  private static void logIn(String subject, String group, String moreClaims) {
-    String groups = group.isEmpty() ? "" : ", \"groups\": [\"%s\"]".formatted(group);
-    browser.sees("#token-dialog", "Sign in with your organisation");
-    browser.click("Sign in with");
-    Browser.eventually(() -> assertThat(browser.all("[name=username]")).isNotEmpty());
-    assertThat(browser.driver.getCurrentUrl()).contains("code_challenge_method=S256");
-    browser.all("[name=username]").getFirst().sendKeys(subject);
-    browser
-        .all("[name=claims]")
-        .getFirst()
-        .sendKeys("{\"aud\": \"halvern\" %s %s}".formatted(groups, moreClaims));
-    browser.all("[type=submit]").getFirst().click();
-  }
-
   private static void signOut() {
     browser.click("Signed in as");
     browser.click("Sign out");
@@ -84,12 +71,12 @@ class SignInTest extends WorkbenchFixture {
   @Test
   void signingOutEndsTheOtherTabsToo() {
     signOut();
-    logIn("leaver", "analysts", "");
+    TestIssuer.logIn(browser, "leaver", "analysts", "");
     browser.sees("#show-token", "oidc:leaver");
     String first = browser.driver.getWindowHandle();
     browser.newTab();
     browser.driver.get(page);
-    logIn("leaver", "analysts", "");
+    TestIssuer.logIn(browser, "leaver", "analysts", "");
     browser.sees("#show-token", "oidc:leaver");
     signOutAtTheIssuer();
     browser.driver.close();
@@ -100,13 +87,13 @@ class SignInTest extends WorkbenchFixture {
   @Test
   void aDraftOutlastsSigningInAgain() {
     signOut();
-    logIn("typist", "analysts", "");
+    TestIssuer.logIn(browser, "typist", "analysts", "");
     browser.sees("#show-token", "oidc:typist");
     browser.run(BLEEDS);
     browser.sees(".count", "25");
     browser.write(BLEEDS + " -- my draft");
     browser.click("Signed in as");
-    logIn("typist", "analysts", ", \"name\": \"Back\"");
+    TestIssuer.logIn(browser, "typist", "analysts", ", \"name\": \"Back\"");
     browser.sees("#show-token", "Signed in as Back");
     browser.sees(".cm-content", "-- my draft");
   }
@@ -114,7 +101,7 @@ class SignInTest extends WorkbenchFixture {
   @Test
   void aDefinitionIsFoundByItsAuthorsName() {
     signOut();
-    logIn("5f5e-8940", "students", ", \"name\": \"Ward Köln\"");
+    TestIssuer.logIn(browser, "5f5e-8940", "students", ", \"name\": \"Ward Köln\"");
     browser.sees("#show-token", "Ward Köln");
     browser.write(BLEEDS);
     browser.click("Save…");
@@ -194,7 +181,7 @@ class SignInTest extends WorkbenchFixture {
     String link = browser.driver.getCurrentUrl();
     signOut();
     browser.driver.get(link);
-    logIn("reader", "analysts", ", \"name\": \"" + MARKUP + "\"");
+    TestIssuer.logIn(browser, "reader", "analysts", ", \"name\": \"" + MARKUP + "\"");
     browser.sees("#show-token", "Signed in as " + MARKUP);
     browser.sees(".count", "25");
     assertThat(browser.driver.getCurrentUrl()).doesNotContain("code=");
@@ -224,11 +211,48 @@ class SignInTest extends WorkbenchFixture {
   }
 
   @Test
+  @KnownBug("the exact count")
+  void aRenewalNoticesALoweredRole() throws InterruptedException {
+    signOut();
+    TestIssuer.logIn(browser, "moved", "analysts", "");
+    browser.sees("#show-token", "oidc:moved");
+    browser.run(BLEEDS);
+    browser.sees(".count", "25");
+    String lowered = issuer.token("moved", "students");
+    browser.intercept(
+        "/v1/sign-in/tokens",
+        "{\"http\": 200, \"accessToken\": \"%s\", \"expiresInMs\": 999999}".formatted(lowered));
+
+    TestIssuer.makeARenewalDue(browser);
+
+    Browser.eventually(() -> assertThat(browser.sent()).contains("refreshToken"));
+    Thread.sleep(1000);
+    assertThat(browser.text(".count")).as("the exact count").isNotEqualTo("25");
+  }
+
+  @Test
+  @KnownBug("a dialog that opened by itself")
+  void aBarredPersonsPageOpensNoDialog() throws InterruptedException {
+    signOut();
+    TestIssuer.logIn(browser, "barred", "analysts", "");
+    browser.sees("#show-token", "oidc:barred");
+    CLUSTER.run("token revoke", "oidc:barred").succeeded();
+    browser.sees("#show-token", "stopped working");
+
+    TestIssuer.makeARenewalDue(browser);
+
+    for (int i = 0; i < 100 && browser.all("dialog[open]").isEmpty(); i++) {
+      Thread.sleep(200);
+    }
+    assertThat(browser.all("dialog[open]")).as("a dialog that opened by itself").isEmpty();
+  }
+
+  @Test
   void thePageSaysWhyASignInFailed() {
     signOut();
-    logIn("guest", "chess", "");
+    TestIssuer.logIn(browser, "guest", "chess", "");
     browser.sees("#token-problem", "None of your groups has a role");
-    logIn("guest", "", "");
+    TestIssuer.logIn(browser, "guest", "", "");
     browser.sees("#token-problem", "has no \"groups\" claim");
     browser.driver.get(page + "signed-in?code=planted&state=other");
     browser.sees("#token-problem", "was not begun in this tab");

@@ -1,6 +1,7 @@
 package org.halvern.cli;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,6 +64,28 @@ final class TestIssuer implements AutoCloseable {
             .formatted(server.issuerUrl("main"), AUDIENCE, moreSettings);
     String text = Files.readString(file).replaceFirst("(?s)signIn:.*", "") + section;
     Files.move(Files.writeString(file.resolveSibling("edited.yaml"), text), file, ATOMIC_MOVE);
+  }
+
+  static void logIn(Browser browser, String subject, String group, String moreClaims) {
+    String groups = group.isEmpty() ? "" : ", \"groups\": [\"%s\"]".formatted(group);
+    browser.sees("#token-dialog", "Sign in with your organisation");
+    browser.click("Sign in with");
+    Browser.eventually(() -> assertThat(browser.all("[name=username]")).isNotEmpty());
+    assertThat(browser.driver.getCurrentUrl()).contains("code_challenge_method=S256");
+    browser.all("[name=username]").getFirst().sendKeys(subject);
+    browser
+        .all("[name=claims]")
+        .getFirst()
+        .sendKeys("{\"aud\": \"halvern\" %s %s}".formatted(groups, moreClaims));
+    browser.all("[type=submit]").getFirst().click();
+  }
+
+  static void makeARenewalDue(Browser browser) {
+    browser.driver.executeScript(
+        """
+        const grant = JSON.parse(sessionStorage.getItem("halvern.grant"));
+        sessionStorage.setItem("halvern.grant", JSON.stringify({ ...grant, renewAt: 0 }));
+        """);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.halvern.cli.admin;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -135,8 +137,10 @@ public final class ArchiveAuditCommand extends HalvernCommand {
       try (InputStream packed = Files.newInputStream(file);
           var text =
               new HashingInputStream(Hashing.sha256(), new GZIPInputStream(packed, 1 << 16))) {
+        // The trail has the whole text of a query, even of one that was refused for its length.
+        var anyLength = StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
         MappingIterator<JsonNode> entries =
-            new ObjectMapper().readerFor(JsonNode.class).readValues(text);
+            new ObjectMapper(JsonFactory.builder().streamReadConstraints(anyLength).build()).readerFor(JsonNode.class).readValues(text);
         long first = 0;
         long last = 0;
         while (entries.hasNextValue()) {

@@ -43,7 +43,7 @@ function coverage(listed, answer) {
     code,
     site,
     countIn(answer, patients),
-    from ? `${from} to ${to}` : "none",
+    from ? `${from} to ${to}` : answer.blurred ? "not shown" : "none",
   ]);
   const headings = ["Code", "Site", "Patients", "Steady months"];
   const scrolled = element("div", "scrolled", table(headings, lines));

@@ -5,6 +5,7 @@ import { digest } from "./digest.js";
 import { button, byId, counted, element, figure, save, shown } from "./dom.js";
 import { linkTo } from "./link.js";
 import { NO_CONCEPT } from "./quoted.js";
+import { siteChoice } from "./site-choice.js";
 
 /** @import { Answer, Complete, Count, Incomplete, Question, Snapshot } from "./types.js" */
 
@@ -271,14 +272,14 @@ function snapshot({ id, date, versions, vocabularyVersion }) {
 
 /** @param {Setting} setting */
 function onNewest({ question, run }) {
-  const newOnly = { ...anew(question), newSince: question.snapshot };
+  const newest = () => ({ ...anew(question), sites: siteChoice.sites() });
   return element(
     "p",
     "hint",
     "Events saved after this snapshot are not counted. ",
-    button(["Run on the newest"], () => run(anew(question)), "quiet"),
+    button(["Run on the newest"], () => run(newest()), "quiet"),
     " ",
-    button(["Who is new since?"], () => run(newOnly), "quiet"),
+    button(["Who is new since?"], () => run({ ...newest(), newSince: question.snapshot }), "quiet"),
   );
 }
 
@@ -301,7 +302,7 @@ function actions(answer, { question, mayExport, timeoutMs }) {
       outcome.replaceChildren("Exporting…");
       remarks.append(outcome);
       try {
-        const asked = digest(question.query + (question.sites ?? ""));
+        const asked = digest(question.query + (question.sites ?? "") + (question.newSince ?? ""));
         const name = `cohort-${format}-${question.snapshot}-${asked}.zip`;
         const breakdown = byId("with-breakdown", HTMLInputElement).checked;
         save(await exportCohort({ ...question, breakdown }, format, timeoutMs()), name);

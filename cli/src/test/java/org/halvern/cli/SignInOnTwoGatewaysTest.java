@@ -1,0 +1,70 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledIf(
+    value = "org.halvern.cli.Browser#isInstalled",
+    disabledReason = "needs chromium and chromedriver on the path")
+class SignInOnTwoGatewaysTest {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--sites=a", "--replicas=1", "--ledgers=1", "--gateways=2");
+
+  @TempDir Path downloads;
+
+  @Test
+  @KnownBug("the tab on the other gateway")
+  void signingOutEndsATabOnAnotherGateway() throws Exception {
+    try (var issuer = new TestIssuer(); var browser = new Browser(downloads)) {
+      trust(issuer);
+      logIn(browser, "gateway-1");
+      String first = browser.driver.getWindowHandle();
+      browser.newTab();
+      logIn(browser, "gateway-2");
+
+      browser.click("Signed in as");
+      browser.click("Sign out");
+
+      browser.driver.switchTo().window(first);
+      Thread.sleep(6000); // The page checks its token every 5 s.
+      assertThat(browser.text("#show-token")).as("the tab on the other gateway").doesNotContain("Signed in");
+    }
+  }
+
+  @Test
+  @KnownBug("the token after a renewal was due")
+  void aRenewalMovesToAnotherGateway() throws Exception {
+    try (var issuer = new TestIssuer(); var browser = new Browser(downloads)) {
+      trust(issuer);
+      logIn(browser, "gateway-1");
+      String readToken = "return sessionStorage['halvern.token']";
+      Object before = browser.driver.executeScript(readToken);
+
+      CLUSTER.kill(List.of(CLUSTER.node("gateway-1")));
+      TestIssuer.makeARenewalDue(browser);
+
+      Thread.sleep(8000);
+      assertThat(browser.driver.executeScript(readToken)).as("the token after a renewal was due").isNotEqualTo(before);
+    }
+  }
+
+  private static void trust(TestIssuer issuer) throws Exception {
+    CLUSTER.kill(List.of(CLUSTER.node("gateway-1"), CLUSTER.node("gateway-2")));
+    issuer.nameIn(CLUSTER.directory().configFile(), "");
+    CLUSTER.run("up").succeeded();
+  }
+
+  private static void logIn(Browser browser, String gateway) {
+    browser.driver.get(CLUSTER.config().url(CLUSTER.node(gateway)).resolve("/").toString());
+    TestIssuer.logIn(browser, "ada", "analysts", "");
+    browser.sees("#show-token", "oidc:ada");
+  }
+}

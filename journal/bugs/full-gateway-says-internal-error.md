@@ -1,0 +1,7 @@
+# A gateway with a full disk answers with 500
+
+- **Found by** a model testing disks and slow readers.
+- **How it showed.** Once a vocabulary is loaded, every query there fails so. A nearly full one calls a sound file no vocabulary.
+- **Cause.** `VocabularyStore` passes a failed write on unchanged, or takes it for bad input.
+- **State.** Open. Worse bugs came first, and no fix has been tried.
+- **Test.** `OperatorsMishapsTest.aGatewayThatCannotStoreAVocabularySaysThatItIsUnavailable`, in which a missing folder stands for the full disk. It is marked as expected to fail.

@@ -1,0 +1,7 @@
+# Sign-on does not move to another gateway
+
+- **Found by** a model using the page as a researcher.
+- **How it showed.** With the page's gateway stopped, queries move on but the renewal fails.
+- **Cause.** `sign-in.js` has a `call` of its own, without the failover.
+- **State.** Open. Worse bugs came first, and no fix has been tried.
+- **Test.** `SignInOnTwoGatewaysTest.aRenewalMovesToAnotherGateway`. It is marked as expected to fail.

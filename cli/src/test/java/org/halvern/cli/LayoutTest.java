@@ -89,15 +89,19 @@ class LayoutTest {
   @Test
   @KnownBug("the advice")
   void statusNamesCertificatesThatHaveExpired() throws Exception {
-    layOut("--sites=a --hosts=127.0.0.77 --replicas=1 --ledgers=1 --gateways=1 --first-port=9170").succeeded();
+    layOut("--sites=a --hosts=127.0.0.77 --replicas=1 --ledgers=1 --gateways=1 --first-port=9170")
+        .succeeded();
     Path file = folder.resolve("cluster.yaml");
     Files.writeString(file, Files.readString(file).replace("tls: false", "") + "tls: true\n");
     Run.of("bundle", "--dir", folder, "--out", folder.resolve("out")).succeeded();
     var directory = new ClusterDirectory(folder);
     for (String node : new String[] {"a-1", "ledger-1", "gateway-1"}) {
-      String expire = "openssl x509 -in $0.crt -CA ca.crt -CAkey $1 -days -1 -out old && mv old $0.crt";
+      String expire =
+          "openssl req -new -key $0.key -subj /CN=$0"
+              + " | openssl x509 -req -CA ca.crt -CAkey $1 -set_serial 1 -days 0 -out $0.crt";
       String key = directory.secretsDir().resolve("authority.key").toString();
-      var openssl = new ProcessBuilder("sh", "-c", expire, node, key).directory(directory.tlsDir().toFile());
+      var openssl =
+          new ProcessBuilder("sh", "-c", expire, node, key).directory(directory.tlsDir().toFile());
       assertThat(openssl.start().waitFor()).isZero();
     }
 

@@ -31,7 +31,8 @@ class OperatorsMishapsTest {
     CLUSTER.run("restart", "--allow-outage").succeeded();
     AtlasSample.loadInto(CLUSTER);
     String item =
-        "{\"concept\": {\"CONCEPT_ID\": 1, \"CONCEPT_NAME\": \"%s\"}}".formatted("n".repeat(7_000_000));
+        "{\"concept\": {\"CONCEPT_ID\": 1, \"CONCEPT_NAME\": \"%s\"}}"
+            .formatted("n".repeat(7_000_000));
     String body =
         """
         {"atlas": {"ConceptSets": [{"id": 0, "name": "x", "expression": {"items": [%s]}}],
@@ -63,11 +64,19 @@ class OperatorsMishapsTest {
     Path scratch = dataDirOf("gateway-1").resolve("scratch");
     TestCluster.delete(scratch);
     try (var http = HttpClient.newHttpClient()) {
-      String turn = CLUSTER.client().callLedger("POST", "/v1/admin/turns", null).path("turn").asText();
+      String turn =
+          CLUSTER.client().callLedger("POST", "/v1/admin/turns", null).path("turn").asText();
       var request =
-          HttpRequest.newBuilder(CLUSTER.config().url(CLUSTER.node("gateway-1")).resolve("/v1/vocabularies"))
+          HttpRequest.newBuilder(
+                  CLUSTER.config().url(CLUSTER.node("gateway-1")).resolve("/v1/vocabularies"))
               .header("Authorization", "Bearer " + CLUSTER.directory().readAdminToken())
-              .headers("Halvern-Turn", turn, "Idempotency-Key", "once", "Content-Type", "application/gzip")
+              .headers(
+                  "Halvern-Turn",
+                  turn,
+                  "Idempotency-Key",
+                  "once",
+                  "Content-Type",
+                  "application/gzip")
               .POST(BodyPublishers.ofString("never read"));
       assertThat(http.send(request.build(), BodyHandlers.ofString()).statusCode()).isEqualTo(503);
     } finally {

@@ -23,7 +23,8 @@ class SignInOnTwoGatewaysTest {
   @Test
   @KnownBug("the tab on the other gateway")
   void signingOutEndsATabOnAnotherGateway() throws Exception {
-    try (var issuer = new TestIssuer(); var browser = new Browser(downloads)) {
+    try (var issuer = new TestIssuer();
+        var browser = new Browser(downloads)) {
       trust(issuer);
       logIn(browser, "gateway-1");
       String first = browser.driver.getWindowHandle();
@@ -35,14 +36,17 @@ class SignInOnTwoGatewaysTest {
 
       browser.driver.switchTo().window(first);
       Thread.sleep(6000); // The page checks its token every 5 s.
-      assertThat(browser.text("#show-token")).as("the tab on the other gateway").doesNotContain("Signed in");
+      assertThat(browser.text("#show-token"))
+          .as("the tab on the other gateway")
+          .doesNotContain("Signed in");
     }
   }
 
   @Test
   @KnownBug("the token after a renewal was due")
   void aRenewalMovesToAnotherGateway() throws Exception {
-    try (var issuer = new TestIssuer(); var browser = new Browser(downloads)) {
+    try (var issuer = new TestIssuer();
+        var browser = new Browser(downloads)) {
       trust(issuer);
       logIn(browser, "gateway-1");
       String readToken = "return sessionStorage['halvern.token']";
@@ -52,7 +56,9 @@ class SignInOnTwoGatewaysTest {
       TestIssuer.makeARenewalDue(browser);
 
       Thread.sleep(8000);
-      assertThat(browser.driver.executeScript(readToken)).as("the token after a renewal was due").isNotEqualTo(before);
+      assertThat(browser.driver.executeScript(readToken))
+          .as("the token after a renewal was due")
+          .isNotEqualTo(before);
     }
   }
 

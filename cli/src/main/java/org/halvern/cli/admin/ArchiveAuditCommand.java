@@ -140,7 +140,9 @@ public final class ArchiveAuditCommand extends HalvernCommand {
         // The trail has the whole text of a query, even of one that was refused for its length.
         var anyLength = StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
         MappingIterator<JsonNode> entries =
-            new ObjectMapper(JsonFactory.builder().streamReadConstraints(anyLength).build()).readerFor(JsonNode.class).readValues(text);
+            new ObjectMapper(JsonFactory.builder().streamReadConstraints(anyLength).build())
+                .readerFor(JsonNode.class)
+                .readValues(text);
         long first = 0;
         long last = 0;
         while (entries.hasNextValue()) {

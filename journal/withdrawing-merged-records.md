@@ -16,7 +16,7 @@ The first proposal was a check at the site, which has a load's merges and the li
 
 **A load stops at a new merge** unless both records are visible, both hidden or both erased. One that the site has never stops a load, so `--yes` is needed once, and no folder has to remember it.
 
-**The ledger carries a withdrawal over.** It asks the sites for all merges, so that they learn nothing of who withdrew, and hides the other records under the same ballot. An undo shows just those with the same ballot, so it never shows a record that had withdrawn by itself.
+**The ledger carries a withdrawal over.** It asks the sites for all merges, so that they learn nothing of who withdrew, and hides the other records under the same ballot. An undo shows just those with the same ballot, so it does not show a record that had withdrawn by itself before the merge. [One that did so afterwards is shown](bugs/undo-shows-other-withdrawal.md).
 
 **The two cannot miss each other.** A withdrawal hides first, and then asks for merges, those of staged loads too. A load is staged first, and then compares again.
 

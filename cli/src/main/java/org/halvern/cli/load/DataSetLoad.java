@@ -179,6 +179,7 @@ record DataSetLoad(
         intake.whenRead(() -> shares.forEach(share -> share.startLoad(order.apply(intake))));
       }
       data.read(notation, intake);
+      ids.noteMergedAway(intake.declared());
       ids.ask();
       for (SiteShare share : shares) {
         share.finish();

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventSink;
+import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.LastRecords;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Refusal;
 
@@ -84,6 +86,13 @@ final class PatientIdCheck implements Closeable {
     lines.writeBytes((patient + "\n").getBytes(UTF_8));
     if (noted.size() == MOST_IDS || lines.size() >= MOST_BYTES) {
       ask();
+    }
+  }
+
+  /** No event names such a record, though it may have been withdrawn under its former name. */
+  void noteMergedAway(Declared declared) {
+    if (renaming.isPossible()) {
+      LastRecords.in(declared.successors()).keySet().forEach(this::note);
     }
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +44,24 @@ final class ErasedCorrectionsTest {
       sites.write("a", corrected(stored, stored.time(), 5));
       load(sites, refiled);
       assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0");
+    }
+  }
+
+  @Test
+  @KnownBug("the result of the person who was parted")
+  void aCorrectedResultReturnsWhenItsRecordIsPartedFromAnErasedOne(@TempDir Path folder)
+      throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      String result = potassium("r", 1, "old", 61);
+      load(sites, patient("old", 1, ""), result);
+      Event wrong = sites.only("old", POTASSIUM);
+      sites.write("a", corrected(wrong, wrong.time(), 6.1));
+      load(sites, patient("old", 2, mergedInto("gone")), patient("gone", 1, ""));
+      sites.run("withdraw", "--erase", "gone").succeeded();
+
+      load(sites, patient("old", 3, ""), result);
+
+      assertThat(sites.with(POTASSIUM)).as("the result of the person who was parted").hasSize(1);
     }
   }
 

@@ -169,6 +169,87 @@ final class WithdrawnMergesTest {
   }
 
   @Test
+  void aMergeOutlastsTheDeletionOfItsOldRecord() throws IOException {
+    load(twoRecords()).succeeded();
+    String before = snapshot();
+    load(export(merged("old", "new"))).succeeded();
+    load(export(patient("new"), result("r1", "old"), result("r2", "new")), "--replace").succeeded();
+    run("withdraw", id("new"));
+    assertThat(members()).isEmpty();
+    assertThat(members("--snapshot", before)).isEmpty();
+  }
+
+  @Test
+  void aMergeThatComesWithOtherIdsBringsNoErasedRecordBack() throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    run("withdraw", "--erase", "local:a:" + id("old"));
+    Path export = mergedRecords();
+    for (String record : List.of("old", "new")) {
+      requireStop(load(export, "--replace", "--ids", "network"), "erase " + id(record));
+      run("withdraw", "--erase", id(record));
+    }
+  }
+
+  @Test
+  void aMergeThatCopiesAnErasedRecordsIdentifierStops() throws IOException {
+    String has = ",'identifier':[{'system':'s','value':'8'}]";
+    String byNumber =
+        result("r1", "old")
+            .replace(
+                Fhir.subject(id("old")), ",'subject':{'identifier':{'system':'s','value':'8'}}");
+    load(export(Fhir.patient(id("old"), 1, has), byNumber)).succeeded();
+    assertThat(members()).containsExactly("old");
+    run("withdraw", "--erase", id("old"));
+    String heir = Fhir.patient(id("new"), 1, has + Fhir.replacing(id("old")));
+    requireStop(load(export(heir, byNumber)), "erase " + id("new"));
+    assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("the person who was parted")
+  void aDealtMergeIsPartedEverywhereUnderANewSourceName() throws IOException {
+    run("load", "--deal", "--source", source, mergedRecords());
+    run("load", "--deal", "--source", source + "b", "--instead-of", source, twoRecords());
+    run("withdraw", id("new"));
+    assertThat(members()).as("the person who was parted").containsExactly("old");
+  }
+
+  @Test
+  @KnownBug("withdrew by itself")
+  void anUndoSparesAMergedRecordsOwnWithdrawal() throws IOException {
+    load(mergedRecords()).succeeded();
+    run("withdraw", id("old"));
+    run("withdraw", id("new"));
+    run("withdraw", "--undo", id("new"));
+    load(twoRecords()).succeeded();
+    assertThat(members()).as("the record that withdrew by itself").doesNotContain("old");
+  }
+
+  @Test
+  @KnownBug("left in the unloaded source")
+  void anErasureReachesAMergedRecordInASourceOfAnotherName() throws IOException {
+    load(twoRecords()).succeeded();
+    String before = snapshot();
+    run("unload", "--site", "a", "--source", source);
+    run("load", "--site", "a", "--source", source + "b", mergedRecords());
+    run("withdraw", "--erase", id("new"));
+    assertThat(stored("--snapshot", before)).as("left in the unloaded source").isEmpty();
+  }
+
+  @Test
+  @KnownBug("merged at the retired site")
+  void aWithdrawalReachesTheMergesOfARetiredSite(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(mergedRecords()).succeeded();
+      sites.run("load", "--site", "b", export(patient("old"), result("r", "old"))).succeeded();
+      sites.retire("a");
+      sites.run("withdraw", id("new")).succeeded();
+      Run query = sites.run("query", "--members", "\"LOINC:2823-3\"").succeeded();
+      assertThat(membersIn(query)).as("merged at the retired site").isEmpty();
+    }
+  }
+
+  @Test
   @KnownBug("shown while the site that merged it was down")
   void aWithdrawalReachesTheMergesOfASiteThatIsDown() throws IOException, InterruptedException {
     load(twoRecords()).succeeded();
@@ -234,6 +315,10 @@ final class WithdrawnMergesTest {
 
   private Path twoRecords() throws IOException {
     return export(patient("old"), patient("new"), result("r1", "old"), result("r2", "new"));
+  }
+
+  private Path mergedRecords() throws IOException {
+    return export(merged("old", "new"), patient("new"), result("r1", "old"), result("r2", "new"));
   }
 
   private static Path export(String... resources) throws IOException {

@@ -17,7 +17,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
-import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LastRecords;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Records;
@@ -159,16 +158,17 @@ public final class LoadedMerges {
     }
   }
 
-  /** A record that has events of its own again is merged no longer. For one thread. */
+  /**
+   * A record whose Patient gives events of its own again is merged no longer. Other resources may
+   * still name one that its server has deleted. For one thread.
+   */
   public Difference.Events watching(Difference.Events events) {
     if (unspoken.isEmpty()) {
       return events;
     }
     return () -> {
       Event event = events.next();
-      if (event != null
-          && !event.deleted()
-          && event.details().tags().containsKey(Declared.TABLE_TAG)) {
+      if (event != null && !event.deleted() && Differences.tableOf(event).equals("Patient")) {
         String record = Records.digest(event.patient());
         if (unspoken.remove(record)) {
           stored.get(record).stream().filter(this::isOwn).forEach(parted::add);

@@ -1,0 +1,7 @@
+# A site does not log a loss that the ledger could not measure
+
+- **Found by** a model testing the ledger's changes, with a series of restores and rebuilds.
+- **How it showed.** A site and the ledger were lost. The ledger was rebuilt with no backup, the site was restored from an old one, and its loss was accepted. After some new writes, the ledger was rebuilt again, from its backup. `status` then said that the intact site had lost data. After a second `accept-loss`, a pin of the lost writes listed a certain member whom its exact cohort had excluded, and said `canBeFinished`.
+- **Cause.** If the restored site holds the ledger's floor, `LedgerState.acceptLoss` counts no loss, so the site's log does not say where its history forked. The second `accept-loss` takes the site's present position for that point. The pin's position is lower, so it passes for kept, and `Site.renumbered` gives it the new history's patients.
+- **Still open.** Counting a loss at every accepted restore would have the site log the fork.
+- **Test.** `AcceptedRestoreTest`, marked as a known bug.

@@ -31,6 +31,10 @@ final class Instants {
     return Arrays.stream(times);
   }
 
+  boolean has(long time) {
+    return Arrays.binarySearch(times, time) >= 0;
+  }
+
   /** How many are earlier than {@code time}, which is also the index of the next one. */
   int countBefore(long time) {
     int found = Arrays.binarySearch(times, time);

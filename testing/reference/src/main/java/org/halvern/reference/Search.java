@@ -2,7 +2,6 @@ package org.halvern.reference;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -30,38 +29,12 @@ final class Search {
 
   /** The first steps of the pattern's matches. */
   Stream<StepMatch> entries(Pattern pattern) {
-    return starts(pattern, List.of(), _ -> Endings.DONE, this::everyRow).stream()
-        .flatMap(Starts::rows);
+    return starts(pattern, List.of(), _ -> Endings.DONE).stream()
+        .flatMap(first -> first.rows(StepMatch::start));
   }
 
-  /** Their last steps. Each is tried as the only one that a match may end with. */
-  @SuppressWarnings("ReferenceEquality") // Two branches may end in equal steps.
   private Stream<StepMatch> completions(Pattern pattern, Guard.Tally tally) {
-    return lastSteps(pattern)
-        .flatMap(
-            last ->
-                steps.rows(last, tally).stream()
-                    .filter(
-                        row -> {
-                          Function<Pattern, List<StepMatch>> alone =
-                              step -> step == last ? List.of(row) : List.of();
-                          return starts(pattern, List.of(), _ -> Endings.DONE, alone).stream()
-                              .anyMatch(first -> first.instants().size() > 0);
-                        }));
-  }
-
-  private static Stream<Pattern> lastSteps(Pattern pattern) {
-    return switch (pattern) {
-      case Pattern.Sequence sequence -> lastSteps(sequence.parts().getLast());
-      case Pattern.Spanned spanned -> lastSteps(spanned.pattern());
-      case Pattern.Guarded guarded -> lastSteps(guarded.operand());
-      case Pattern.Alternatives any -> any.branches().stream().flatMap(Search::lastSteps);
-      default -> Stream.of(pattern);
-    };
-  }
-
-  private List<StepMatch> everyRow(Pattern step) {
-    return steps.rows(step, Guard.Tally.INSTANTS);
+    return new Completions(steps, this::allowedAfter).of(pattern, tally);
   }
 
   List<StepMatch> periods(Pattern.Periods periods) {
@@ -83,13 +56,8 @@ final class Search {
    *
    * @param guards those written outside the pattern, which then has no THEN
    * @param rest how the rest can be matched, given the instant at which the pattern ends
-   * @param lastRows the matches of each step that can come last in it
    */
-  private List<Starts> starts(
-      Pattern pattern,
-      List<Guard> guards,
-      LongFunction<Endings> rest,
-      Function<Pattern, List<StepMatch>> lastRows) {
+  private List<Starts> starts(Pattern pattern, List<Guard> guards, LongFunction<Endings> rest) {
     return switch (pattern) {
       case Pattern.Each _,
           Pattern.Edge _,
@@ -97,21 +65,19 @@ final class Search {
           Pattern.Births _,
           Pattern.Periods _,
           Pattern.Completion _ ->
-          step(lastRows.apply(pattern), guards, rest);
+          step(steps.rows(pattern, Guard.Tally.INSTANTS), guards, rest);
       case Pattern.Guarded(Pattern operand, List<Guard> more) ->
-          starts(operand, Stream.concat(guards.stream(), more.stream()).toList(), rest, lastRows);
+          starts(operand, Stream.concat(guards.stream(), more.stream()).toList(), rest);
       case Pattern.Alternatives(List<Pattern> branches) ->
-          branches.stream()
-              .flatMap(branch -> starts(branch, guards, rest, lastRows).stream())
-              .toList();
+          branches.stream().flatMap(branch -> starts(branch, guards, rest).stream()).toList();
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
-          starts(inner, guards, end -> rest.apply(end).withSpanEndingAt(end), lastRows).stream()
+          starts(inner, guards, end -> rest.apply(end).withSpanEndingAt(end)).stream()
               .map(step -> step.withSpanAtMost(maxSeconds))
               .toList();
       case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) -> {
-        List<Starts> next = starts(parts.getLast(), List.of(), rest, lastRows);
+        List<Starts> next = starts(parts.getLast(), List.of(), rest);
         for (int i = gaps.size() - 1; i >= 0 && !next.isEmpty(); i--) {
-          next = starts(parts.get(i), List.of(), then(gaps.get(i), next), this::everyRow);
+          next = starts(parts.get(i), List.of(), then(gaps.get(i), next));
         }
         yield next;
       }
@@ -119,8 +85,7 @@ final class Search {
   }
 
   private List<Starts> step(List<StepMatch> all, List<Guard> guards, LongFunction<Endings> rest) {
-    List<StepMatch> rows =
-        all.stream().filter(row -> steps.guarded(guards, row).isPresent()).toList();
+    List<StepMatch> rows = steps.passing(all, guards);
     Starts.Builder step = new Starts.Builder(guards, rows);
     new Instants(rows.stream().mapToLong(StepMatch::start))
         .stream().forEach(time -> step.add(time, rest.apply(time)));
@@ -132,17 +97,22 @@ final class Search {
     return previous -> {
       Endings endings = Endings.NONE;
       for (Starts step : next) {
-        long min = previous + gap.min();
-        long max = previous + gap.max();
-        for (Guard guard : step.guards()) {
-          Range allowed = allowedBy(guard, previous);
-          min = Math.max(min, allowed.min());
-          max = Math.min(max, allowed.max());
-        }
-        endings = endings.or(step.endings(min, max));
+        Range allowed = allowedAfter(previous, gap, step.guards());
+        endings = endings.or(step.endings(allowed.min(), allowed.max()));
       }
       return endings;
     };
+  }
+
+  private Range allowedAfter(long previous, Range gap, List<Guard> guards) {
+    long min = previous + gap.min();
+    long max = previous + gap.max();
+    for (Guard guard : guards) {
+      Range allowed = allowedBy(guard, previous);
+      min = Math.max(min, allowed.min());
+      max = Math.min(max, allowed.max());
+    }
+    return new Range(min, max);
   }
 
   /** Where a step with this guard may lie. The count between the steps only grows with that. */

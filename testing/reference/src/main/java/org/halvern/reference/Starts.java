@@ -2,6 +2,7 @@ package org.halvern.reference;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.halvern.model.query.Guard;
@@ -36,8 +37,8 @@ final class Starts {
   }
 
   /** The matches of the step at those instants. */
-  Stream<StepMatch> rows() {
-    return tried.stream().filter(row -> instants.count(row.start(), row.start()) > 0);
+  Stream<StepMatch> rows(ToLongFunction<StepMatch> instantOf) {
+    return tried.stream().filter(row -> instants.has(instantOf.applyAsLong(row)));
   }
 
   /** The endings of all instants from {@code min} to {@code max}, both included. */

@@ -167,6 +167,10 @@ final class Steps {
     return all.stream().filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
   }
 
+  List<StepMatch> passing(List<StepMatch> rows, List<Guard> guards) {
+    return rows.stream().filter(row -> guarded(guards, row).isPresent()).toList();
+  }
+
   /** The match with those of its values that pass all the guards, if one does. */
   Optional<StepMatch> guarded(List<Guard> guards, StepMatch row) {
     if (row.amounts().size() == 1) {

@@ -99,6 +99,14 @@ class ReferenceTest {
         .hasValue((DENSE_EVENTS - 3) * 3_600L);
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void finishesACompletionOnADensePatient() {
+    String text =
+        "LAST COMPLETION OF (\"C3\" THEN \"*\" THEN \"*\" AND NOT \"C9\" BEFORE IT ALL WITHIN 1 DAY)";
+    assertThat(index(text, densePatient())).hasValue((DENSE_EVENTS - 50 + 3 + 24) * 3_600L);
+  }
+
   private static List<Event> densePatient() {
     List<Event> events = new ArrayList<>();
     for (int hour = 0; hour < DENSE_EVENTS; hour++) {

@@ -176,6 +176,21 @@ class NestingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'a'", "('a' AND '*' EVER AFTER IT)"})
+  void stepsThatValuesDoubleAreCountedBeforeTheyArePlanned(String innermost) {
+    assertCount(nestedValues(innermost, 8), "abc", 1);
+    assertThatThrownBy(() -> assertCount(nestedValues(innermost, 24), "abc", 1))
+        .hasMessageContaining("doubles");
+  }
+
+  private static String nestedValues(String innermost, int levels) {
+    return "(FIRST (".repeat(levels)
+        + innermost
+        + " AND NOT ITS VALUE > 2 TIMES 'a' WITHIN 7 DAYS AFTER IT AT THE SAME SITE))"
+            .repeat(levels);
+  }
+
   @Test
   void anExportDoesNotListEveryWayThroughNestedExits() {
     String text = "'a'";

@@ -1,5 +1,6 @@
 package org.halvern.match.plan;
 
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -19,6 +20,10 @@ public final class EveryEvent implements Guard.Parts {
   private static final Selector ALL = new Selector.Prefix("");
 
   private final UnaryOperator<Selector> change;
+
+  /** Parts that are shared stay so. Copies would double with each FIRST that has a filter. */
+  private final IdentityHashMap<Pattern, Pattern> done = new IdentityHashMap<>();
+
   private boolean found;
 
   private EveryEvent(UnaryOperator<Selector> change) {
@@ -86,6 +91,15 @@ public final class EveryEvent implements Guard.Parts {
 
   @Override
   public Pattern term(Pattern pattern) {
+    Pattern form = done.get(pattern);
+    if (form == null) {
+      form = rebuilt(pattern);
+      done.put(pattern, form);
+    }
+    return form;
+  }
+
+  private Pattern rebuilt(Pattern pattern) {
     return switch (pattern) {
       case Pattern.Births(Selector selector) when Selectors.has(selector, ALL::equals) -> {
         found = true;

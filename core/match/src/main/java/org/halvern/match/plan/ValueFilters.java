@@ -22,10 +22,14 @@ final class ValueFilters implements Guard.Parts {
   /** Each that stands in a list beside other guards doubles its step. */
   private static final int MOST_IN_MIXED_LISTS = 8;
 
+  /** The largest query, doubled so often, stays below this. */
+  private static final long MOST_PARTS = 1 << 22;
+
   private static final Guard TRUE = new Guard.Some(new Guard.Count(true, 0), List.of());
   private static final Guard FALSE = new Guard.Some(new Guard.Count(true, 1), List.of());
 
   private final boolean byDay;
+  private final ExpandedSizes sizes = new ExpandedSizes();
   private int inMixedLists;
 
   private ValueFilters(boolean byDay) {
@@ -67,12 +71,19 @@ final class ValueFilters implements Guard.Parts {
   @Override
   public Pattern term(Pattern pattern) {
     Pattern rebuilt = Patterns.map(pattern, this);
-    return switch (rebuilt) {
-      case Pattern.Guarded(Pattern operand, List<Guard> guards) -> guarded(operand, guards);
-      case Pattern.Picked(boolean first, Pattern.Each of, Pattern.Each kept) ->
-          new Pattern.Edge(first, of.selector(), kept.selector());
-      default -> rebuilt;
-    };
+    Pattern filtered =
+        switch (rebuilt) {
+          case Pattern.Guarded(Pattern operand, List<Guard> guards) -> guarded(operand, guards);
+          case Pattern.Picked(boolean first, Pattern.Each of, Pattern.Each kept) ->
+              new Pattern.Edge(first, of.selector(), kept.selector());
+          default -> rebuilt;
+        };
+    if (sizes.of(filtered) > MOST_PARTS) {
+      throw new Refusal(
+          ErrorCode.TOO_COSTLY,
+          "the query is too large, since each ITS VALUE after a FIRST or LAST doubles all that lies inside that. Nest fewer of them, or split it into several queries");
+    }
+    return filtered;
   }
 
   private Pattern guarded(Pattern operand, List<Guard> guards) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.halvern.model.Cancellation;
 
 /** What can be said of a pattern's first steps. */
 public final class Patterns {
@@ -95,6 +96,7 @@ public final class Patterns {
 
   /** The pattern with its own selectors and parts replaced, from left to right. */
   public static Pattern map(Pattern pattern, Guard.Parts parts) {
+    Cancellation.check();
     return switch (pattern) {
       case Pattern.Each(Selector selector) -> new Pattern.Each(parts.selector(selector));
       case Pattern.Births(Selector selector) -> new Pattern.Births(parts.selector(selector));

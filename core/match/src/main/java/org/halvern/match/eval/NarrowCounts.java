@@ -3,6 +3,7 @@ package org.halvern.match.eval;
 import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.halvern.match.plan.Leaf;
@@ -35,6 +36,9 @@ final class NarrowCounts {
   /** The dimensions of the starts' and the ends' instants. Those of their clocks follow each. */
   private final int[] dimensions = new int[2];
 
+  /** The other rows are grouped apart from these, and are counted without a look at their keys. */
+  private final BitSet sharesKey = new BitSet();
+
   private boolean hasClocks;
 
   /**
@@ -59,16 +63,23 @@ final class NarrowCounts {
     if (scanned != null) {
       return scanned;
     }
+    if (keys != null && SiteCounts.slides(test, among, limits)) {
+      return new KeyCounts(among, keys, test.where(), scratch)
+          .test(rows, limits, test.atLeast(), scratch);
+    }
     addDimensions(false);
     addDimensions(true);
     scratch.charge((long) LONGS_PER_ROW * among.size);
+    if (keys != null) {
+      findSharedKeys(keys);
+    }
     int[] order = IndirectSort.mergesort(0, among.size, this::compare);
     RowTree tree =
         new RowTree(coordinates.toArray(long[][]::new), keys, test.atLeast(), order, scratch);
     List<Group> groups = new ArrayList<>();
     for (int from = 0, to = 1; from < among.size; to++) {
       if (to == among.size || compare(order[from], order[to]) != 0) {
-        groups.add(new Group(order[from], tree.root(from, to)));
+        groups.add(new Group(order[from], tree.root(from, to, sharesKey.get(order[from]))));
         from = to;
       }
     }
@@ -99,6 +110,16 @@ final class NarrowCounts {
     return passes;
   }
 
+  private void findSharedKeys(long[] keys) {
+    int[] firsts = KeyCounts.numbered(among.size, row -> keys[row]);
+    for (int row = 0; row < among.size; row++) {
+      if (firsts[row] != row) {
+        sharesKey.set(firsts[row]);
+        sharesKey.set(row);
+      }
+    }
+  }
+
   /** Rows of one patient, visit and kinds of edges, and one of them. */
   private record Group(int member, RowTree.Node root) {}
 
@@ -119,6 +140,7 @@ final class NarrowCounts {
   private int compare(int one, int other) {
     int order = Integer.compare(Keys.lane(among.starts[one]), Keys.lane(among.starts[other]));
     order = order != 0 ? order : Long.compare(origin(among, one), origin(among, other));
+    order = order != 0 ? order : Boolean.compare(sharesKey.get(one), sharesKey.get(other));
     return order != 0 ? order : Integer.compare(kinds(one), kinds(other));
   }
 

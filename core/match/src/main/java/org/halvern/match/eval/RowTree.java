@@ -32,6 +32,9 @@ final class RowTree {
     private final int to;
     private final int depth;
 
+    /** False if no other row has the key of any of these. */
+    private final boolean sharesKeys;
+
     /** The least and the greatest of each dimension in turn. Null until a search needs them. */
     private long @Nullable [] bounds;
 
@@ -39,10 +42,11 @@ final class RowTree {
     private @Nullable Node lower;
     private @Nullable Node upper;
 
-    private Node(int from, int to, int depth) {
+    private Node(int from, int to, int depth, boolean sharesKeys) {
       this.from = from;
       this.to = to;
       this.depth = depth;
+      this.sharesKeys = sharesKeys;
     }
   }
 
@@ -59,8 +63,8 @@ final class RowTree {
   }
 
   /** Of the rows at these places of the order. No two may overlap. */
-  Node root(int from, int to) {
-    return new Node(from, to, 0);
+  Node root(int from, int to, boolean sharesKeys) {
+    return new Node(from, to, 0, sharesKeys);
   }
 
   void startCount() {
@@ -80,7 +84,8 @@ final class RowTree {
   void count(Node node, long[] box) {
     if (node.to - node.from <= LEAF_ROWS) {
       for (int at = node.from; at < node.to && !hasEnough(); at++) {
-        if (holds(box, order[at]) && (keys == null || counted.add(keys[order[at]]))) {
+        if (holds(box, order[at])
+            && (keys == null || !node.sharesKeys || counted.add(keys[order[at]]))) {
           found++;
         }
       }
@@ -98,13 +103,13 @@ final class RowTree {
       countAll(node);
       return;
     }
-    if (keys != null && addsNoKey(node, keys)) {
+    if (keys != null && node.sharesKeys && addsNoKey(node, keys)) {
       return;
     }
     if (node.lower == null || node.upper == null) {
       int middle = split(node, bounds);
-      node.lower = new Node(node.from, middle, node.depth + 1);
-      node.upper = new Node(middle, node.to, node.depth + 1);
+      node.lower = new Node(node.from, middle, node.depth + 1, node.sharesKeys);
+      node.upper = new Node(middle, node.to, node.depth + 1, node.sharesKeys);
     }
     Node lower = node.lower;
     count(node.upper, box);
@@ -124,7 +129,7 @@ final class RowTree {
   }
 
   private void countAll(Node node) {
-    if (keys == null) {
+    if (keys == null || !node.sharesKeys) {
       found += node.to - node.from;
       return;
     }

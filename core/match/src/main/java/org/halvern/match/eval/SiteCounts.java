@@ -15,7 +15,12 @@ final class SiteCounts {
   static boolean suits(Op.NarrowCount test, Rows among, List<Column> limits) {
     return test.where() != Guard.Where.SAME_VISIT
         && (test.atLeast() == 1 || test.key() == Leaf.Key.EVENT || test.key() == Leaf.Key.SITE)
-        && among.datings == null
+        && slides(test, among, limits);
+  }
+
+  /** Whether it has one window on the starts, which only moves forwards from step to step. */
+  static boolean slides(Op.NarrowCount test, Rows among, List<Column> limits) {
+    return among.datings == null
         && limits.size() == 2
         && !test.limits().getFirst().high()
         && test.limits().getLast().high()

@@ -3,6 +3,7 @@ package org.halvern.match.eval;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -22,6 +23,48 @@ class NarrowCountsTest {
       givenUp += isLeftToTrees(new Random(seed)) ? 1 : 0;
     }
     assertThat(givenUp).isBetween(10, 200);
+  }
+
+  @Test
+  void aSlidingWindowCountsTheKeysThatAScanDoes() {
+    for (int seed = 0; seed < 2000; seed++) {
+      var random = new Random(seed);
+      try (Scratch scratch = Scratch.borrow()) {
+        Rows among = build(atThreeSites(rows(random, 30)), scratch);
+        Rows steps = build(atThreeSites(rows(random, 30)), scratch);
+        List<Column> window =
+            List.of(
+                new Column(steps.starts, random.nextInt(-60, 10), true),
+                new Column(steps.starts, random.nextInt(-10, 60), true));
+        var test =
+            new Op.NarrowCount(
+                0,
+                List.of(new Op.Limit(0, false, false), new Op.Limit(1, false, true)),
+                random.nextInt(1, 5),
+                Guard.Where.values()[seed % Guard.Where.values().length],
+                Leaf.Key.CODE);
+        long[] keys = among.keys == null || random.nextBoolean() ? among.starts : among.keys;
+        long[] slid =
+            new KeyCounts(among, keys, test.where(), scratch)
+                .test(steps, window, test.atLeast(), scratch);
+        assertThat(WindowScan.test(test, steps, among, window, keys, scratch))
+            .as("seed %s", seed)
+            .startsWith(Arrays.copyOf(slid, steps.size));
+      }
+    }
+  }
+
+  private static List<Row> atThreeSites(List<Row> rows) {
+    return rows.stream()
+        .map(
+            row ->
+                new Row(
+                    row.lane,
+                    row.start,
+                    row.end,
+                    row.key,
+                    RowOrigins.of((int) row.visit / 10, row.visit % 3)))
+        .toList();
   }
 
   private static boolean isLeftToTrees(Random random) {

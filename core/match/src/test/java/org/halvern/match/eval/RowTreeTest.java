@@ -19,8 +19,8 @@ class RowTreeTest {
       RowTree tree = new RowTree(falling, keys, /* wanted= */ 5, order, scratch);
       long[] box = {ROWS / 4, ROWS};
       tree.startCount();
-      tree.count(tree.root(0, ROWS / 2), box);
-      tree.count(tree.root(ROWS / 2, ROWS), box);
+      tree.count(tree.root(0, ROWS / 2, true), box);
+      tree.count(tree.root(ROWS / 2, ROWS, true), box);
 
       assertThat(tree.hasEnough()).isFalse();
       assertThat(order).isSorted();

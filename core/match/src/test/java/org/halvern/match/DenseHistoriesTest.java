@@ -3,6 +3,7 @@ package org.halvern.match;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.eval.Scratch;
@@ -204,6 +206,59 @@ class DenseHistoriesTest {
                 List.of("-Xmx64m", "-Devents=8000", "-Dtags=32"),
                 "\"A\" AND AT LEAST 2 EVENTS OF " + counted + " EVER AFTER IT"))
         .isEqualTo(Collections.nCopies(8, "1"));
+  }
+
+  /** Only the last guard can hold, since no value changes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "\"A\" AND AT LEAST 2 EVENTS OF (%s) EVER AFTER IT"})
+  void manyGuardsOfValuesTakeNoMoreHeapThanOne(String query, @TempDir Path folder)
+      throws Exception {
+    String guards =
+        IntStream.rangeClosed(1, 200)
+            .mapToObj(
+                n ->
+                    "ITS VALUE >= %d ABOVE \"B\" WITHIN %d HOURS BEFORE IT AT THE SAME SITE"
+                        .formatted(200 - n, n))
+            .collect(Collectors.joining(", ", "\"A\" AND ANY OF (", ")"));
+    assertThat(
+            countsOfDensePatient(
+                folder, List.of("-Xmx48m", "-Devents=20000"), query.formatted(guards)))
+        .isEqualTo(Collections.nCopies(8, "1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"A\" AND ITS VALUE >= 1 TIMES \"A\" WITHIN 1 HOUR BEFORE IT AT THE SAME SITE",
+        "\"A\" THEN \"A\" AND ITS VALUE >= 1 TIMES \"B\" WITHIN 1 HOUR BEFORE IT AT THE SAME SITE"
+      })
+  void theLimitOfOnePatientIsNotThatOfAWard(String query, @TempDir Path folder) throws Exception {
+    assertThat(
+            countsOfDensePatient(
+                folder, List.of("-Xmx64m", "-Devents=2000", "-Dpatients=80"), query))
+        .isEqualTo(Collections.nCopies(8, "80"));
+  }
+
+  /** Three sites take turns, and a fourth has a copy of every nth event. */
+  @ParameterizedTest
+  @CsvSource({
+    "200000, 'AT LEAST 40002 \"A*\" WITHIN 60000 SECONDS AFTER IT ELSEWHERE', 0",
+    "1, 'AT LEAST 60000 \"A*\" WITHIN 60000 SECONDS AFTER IT ELSEWHERE', 1",
+    "1, 'AT LEAST 60002 \"A*\" WITHIN 60000 SECONDS AFTER IT ELSEWHERE', 0",
+    "1, 'AT LEAST 60002 CODES OF \"A*\" WITHIN 60000 SECONDS AFTER IT', 0",
+    "200000, 'AT LEAST 40002 \"A*\" ENDING WITHIN 60000 SECONDS AFTER IT ELSEWHERE', 0"
+  })
+  void aLargeCountIsNotMadeAnewForEveryStep(int copied, String guard, long count) {
+    for (int second = 1; second <= 200_000; second++) {
+      add("site" + second % 3, "p", "A" + second, second);
+      if (second % copied == 0) {
+        add("copies", "p", "A" + second, second);
+      }
+    }
+    MemoryNetwork network = new MemoryNetwork(events);
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(30),
+        () -> assertThat(network.run("\"A*\" AND " + guard).count()).isEqualTo(count));
   }
 
   private static List<String> countsOfDensePatient(

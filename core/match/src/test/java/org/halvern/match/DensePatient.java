@@ -5,10 +5,12 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.plan.Planner;
+import org.halvern.match.wire.Bits;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -20,11 +22,14 @@ import org.halvern.model.query.Threshold;
 import org.halvern.testkit.SiteEvent;
 
 /**
- * A store that takes no heap. Its one patient has an event every ten seconds, which every selector
+ * A store that takes no heap. Each patient has an event every ten seconds, which every selector
  * accepts. As a program, it runs each query on eight threads at once and prints the counts.
  */
 record DensePatient(int events, long first) implements Timelines, Timelines.Selection {
   private static final int EVENTS = Integer.getInteger("events", 2_000_000);
+
+  /** They are all alike. */
+  private static final int PATIENTS = Integer.getInteger("patients", 1);
 
   /** Of each event, all with values of their own. */
   private static final int TAGS = Integer.getInteger("tags", 0);
@@ -44,7 +49,11 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
   /** Site a has the many events, and site b one, just after the first of those. */
   private static String count(String query) {
     MemoryNetwork network =
-        new MemoryNetwork(List.of(new SiteEvent("a", event(0)), new SiteEvent("b", event(0))));
+        new MemoryNetwork(
+            IntStream.range(0, PATIENTS)
+                .mapToObj(patient -> event("p" + patient, 0))
+                .flatMap(event -> Stream.of(new SiteEvent("a", event), new SiteEvent("b", event)))
+                .toList());
     network.stores =
         (site, _) -> site.equals("a") ? new DensePatient(EVENTS, 0) : new DensePatient(1, 3);
     network.chooser = (_, _, _) -> Strategy.DIRECT;
@@ -56,8 +65,8 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
     }
   }
 
-  private static Event event(long time) {
-    return new Event("e", 1, false, "p", "A", time, Double.NaN, "");
+  private static Event event(String patient, long time) {
+    return new Event("e", 1, false, patient, "A", time, 70, "");
   }
 
   @Override
@@ -103,13 +112,15 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
 
   @Override
   public void markPatients(int fromPatient, int toPatient, long[] bits) {
-    bits[0] |= 1;
+    IntStream.range(fromPatient, toPatient).forEach(patient -> Bits.set(bits, patient));
   }
 
   @Override
   public void read(Batch batch, Extent extent, int limit, LongArrayList keys) {
-    for (int i = 0; i < events && keys.size() <= limit; i++) {
-      keys.add(Keys.of(batch.lanes()[0], first + 10L * i));
+    for (int at = 0; at < batch.patients().length; at++) {
+      for (int i = 0; i < events && keys.size() <= limit; i++) {
+        keys.add(Keys.of(batch.lanes()[at], first + 10L * i));
+      }
     }
   }
 
@@ -123,8 +134,11 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
         tags.put("k" + key, time + "x".repeat(200));
       }
       Event span =
-          event(time).with(twin.withTags(tags.buildOrThrow()).withEnd(new End(time + 1, 0, false)));
-      sink.accept(batch.lanes()[0], Row.of(span, 0));
+          event("", time)
+              .with(twin.withTags(tags.buildOrThrow()).withEnd(new End(time + 1, 0, false)));
+      for (int at = 0; at < batch.patients().length; at++) {
+        sink.accept(batch.lanes()[at], Row.of(span, 0));
+      }
     }
   }
 }

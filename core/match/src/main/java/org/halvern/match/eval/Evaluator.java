@@ -200,7 +200,7 @@ public final class Evaluator {
       return Rows.NONE;
     }
     longsUnderTest += rows.heldLongs();
-    Scratch.checkFits(longsUnderTest / MOST_UNDER_TEST);
+    scratch.checkFits(longsUnderTest / MOST_UNDER_TEST);
     Rows kept =
         switch (rows.isPlain() ? Sieve.of(program, keep.test()) : new Sieve.Nothing()) {
           case Sieve.Near(int others, Range offsets) when Sweeps.areFew(operand(others), rows) ->

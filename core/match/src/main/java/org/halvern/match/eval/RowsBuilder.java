@@ -27,7 +27,7 @@ public final class RowsBuilder {
   }
 
   public void add(long start, long end, long key, long visit, long dating) {
-    Scratch.checkFits((long) Rows.COLUMNS * size());
+    scratch.checkFits((long) Rows.COLUMNS * size());
     scratch.charge(LONGS_PER_ROW);
     addUnlessZero(key, keys);
     addUnlessZero(visit, visits);

@@ -44,6 +44,7 @@ public final class Scratch implements AutoCloseable {
 
   private static final long MILLIS_BETWEEN_CHECKS = 50;
   private static final ReentrantLock BEYOND_SHARE = new ReentrantLock(true);
+  private static final ScopedValue<Scratch> OF_BATCH = ScopedValue.newInstance();
   private static final int SMALLEST_SHIFT = 6;
   private static final int MOST_IDLE = CORES + 1;
   private static final Deque<Scratch> IDLE = new ArrayDeque<>();
@@ -79,6 +80,11 @@ public final class Scratch implements AutoCloseable {
     }
   }
 
+  /** That of the batch which this thread is running, for reads that go through a store. */
+  public static Scratch ofBatch() {
+    return OF_BATCH.get();
+  }
+
   /**
    * Takes back every array, and runs a batch. Returns false if that was stopped, and is to be run
    * again with fewer patients. So the work must write nothing until it has read all.
@@ -88,7 +94,7 @@ public final class Scratch implements AutoCloseable {
     isDivisible = patients > 1;
     limit = isDivisible ? BATCH_LONGS : SHARE_LONGS;
     try {
-      work.run();
+      ScopedValue.where(OF_BATCH, this).run(work);
       return true;
     } catch (TooLarge _) {
       return false;
@@ -175,8 +181,12 @@ public final class Scratch implements AutoCloseable {
     }
   }
 
-  public static void checkFits(long instants) {
+  /** Refuses a single patient who needs more than the limit. Several are tried again apart. */
+  public void checkFits(long instants) {
     if (instants > MOST_INSTANTS) {
+      if (isDivisible) {
+        throw new TooLarge();
+      }
       throw new Refusal(
           ErrorCode.TOO_COSTLY,
           "one patient has too many events for this query: a node's heap allows %,d instants, and fewer spans or counted rows. Narrow its selectors, or give the site's replicas and the gateways more heap"

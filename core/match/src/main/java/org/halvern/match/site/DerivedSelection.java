@@ -3,12 +3,9 @@ package org.halvern.match.site;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.halvern.match.eval.Scratch;
 import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.Entries;
 import org.halvern.model.AsWritten;
@@ -176,7 +173,6 @@ final class DerivedSelection implements Timelines.Selection {
     keys.elementsCount = end;
   }
 
-  /** Events that are alike pass the same parts, so each is taken from the first that it passes. */
   @Override
   public void readEvents(Timelines.Batch batch, Timelines.EventSink sink) {
     if (parts.size() == 1
@@ -185,21 +181,17 @@ final class DerivedSelection implements Timelines.Selection {
       parts.getFirst().stored.readEvents(batch, new WrittenRows(sink, isAmendedIn(batch)));
       return;
     }
-    Map<Seen, Integer> firstParts = new HashMap<>();
+    var firstParts = new FirstParts<Seen>();
     for (int i = 0; i < parts.size(); i++) {
       int number = i;
       boolean atEnd = parts.get(i).derivation.atEnd();
       read(
           parts.get(i),
           batch,
-          (lane, stored, visit) -> {
-            Scratch.checkFits((long) EventRows.INSTANTS_PER_EVENT * firstParts.size());
-            if (parts.size() == 1) {
-              return true;
-            }
-            var seen = new Seen(atEnd, Fingerprint.of(lane, stored, visit));
-            return firstParts.computeIfAbsent(seen, _ -> number) == number;
-          },
+          (lane, stored, visit) ->
+              parts.size() == 1
+                  || firstParts.isFirst(
+                      number, new Seen(atEnd, Fingerprint.of(lane, stored, visit))),
           sink);
     }
   }

@@ -65,7 +65,7 @@ final class EventRows implements Timelines.EventSink {
   /** What is kept of an event takes about as much heap as so many instants, with their copies. */
   static final int INSTANTS_PER_EVENT = 16;
 
-  private static final int LONGS_PER_EVENT = 3 * INSTANTS_PER_EVENT;
+  static final int LONGS_PER_EVENT = 3 * INSTANTS_PER_EVENT;
 
   private final Leaf leaf;
   private final long salt;
@@ -119,7 +119,7 @@ final class EventRows implements Timelines.EventSink {
   }
 
   private void copy(int lane, Timelines.Row event, BiConsumer<Fingerprint, Twin> sink) {
-    Scratch.checkFits(INSTANTS_PER_EVENT * ++copyCount);
+    scratch.checkFits(INSTANTS_PER_EVENT * ++copyCount);
     scratch.charge(LONGS_PER_EVENT);
     Timelines.Row copy = event.copy();
     var twin = new Twin(copy.event());

@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.wire.Bits;
@@ -29,6 +33,11 @@ final class PairedSelection implements Timelines.Selection {
   /** Patients are judged so many events at a time, on average, which fit the processor's cache. */
   private static final int USUAL_EVENTS = 1 << 13;
 
+  /** Rows that are kept for later guards are let go once they are more than this. */
+  private static final int MOST_KEPT_ROWS = Scratch.MOST_INSTANTS / 64;
+
+  private static final int ROWS_BETWEEN_CHECKS = 1 << 12;
+
   private static final int[] EVERY_LANE = IntStream.range(0, Entries.MOST_LANES).toArray();
 
   /** Stored events, and how their values are converted. */
@@ -36,8 +45,10 @@ final class PairedSelection implements Timelines.Selection {
 
   private record Part(Timelines.Selection events, List<ValueSource.Test> tests) {}
 
-  private interface Judge {
-    boolean passes(long key, long visit, double value, Scaling scaling);
+  /** All that a test reads of an event. */
+  private record Result(long key, long visit, double value, String unit) {
+    /** With its entry in a set. */
+    static final int LONGS = 10;
   }
 
   private final List<Part> parts = new ArrayList<>();
@@ -91,13 +102,21 @@ final class PairedSelection implements Timelines.Selection {
     long[] held = Bits.none(to);
     parts.forEach(part -> part.events.markPatients(from, to, held));
     int[] holders = Bits.list(held, 0);
-    for (int first = 0, size = Long.SIZE; first < holders.length; ) {
-      int[] patients = Arrays.copyOfRange(holders, first, Math.min(holders.length, first + size));
-      Pass pass = new Pass(new Timelines.Batch(patients, EVERY_LANE));
-      pass.forEachKey(
-          byDay, /* oneIsEnough= */ true, key -> Bits.set(bits, patients[Keys.lane(key)]));
-      first += size;
-      size = Math.clamp((long) size * USUAL_EVENTS / (1 + pass.rowsRead()), 1, EVERY_LANE.length);
+    try (Scratch scratch = Scratch.borrow()) {
+      for (int first = 0, size = Long.SIZE; first < holders.length; ) {
+        int[] patients = Arrays.copyOfRange(holders, first, Math.min(holders.length, first + size));
+        Pass pass = new Pass(new Timelines.Batch(patients, EVERY_LANE));
+        LongConsumer mark = key -> Bits.set(bits, patients[Keys.lane(key)]);
+        if (scratch.tryBatch(
+            patients.length, () -> pass.forEachKey(byDay, /* oneIsEnough= */ true, mark))) {
+          first += size;
+          double timesThatFit =
+              Math.min(scratch.timesThatFit(), USUAL_EVENTS / (1.0 + pass.keptRows));
+          size = Math.clamp((long) (size * timesThatFit), 1, EVERY_LANE.length);
+        } else {
+          size = patients.length / 2;
+        }
+      }
     }
   }
 
@@ -108,38 +127,34 @@ final class PairedSelection implements Timelines.Selection {
     found.sort();
   }
 
-  /** Events that are alike pass the same parts, so each is taken from the first that it passes. */
   @Override
   public void readEvents(Timelines.Batch batch, Timelines.EventSink sink) {
     Pass pass = new Pass(batch);
-    Map<Fingerprint, Integer> firstParts = new HashMap<>();
+    var firstParts = new FirstParts<Fingerprint>();
     for (int i = 0; i < parts.size(); i++) {
       int number = i;
       pass.forEachEvent(
           parts.get(i),
           (lane, row) -> {
-            Scratch.checkFits((long) EventRows.INSTANTS_PER_EVENT * firstParts.size());
             if (parts.size() == 1
-                || firstParts.computeIfAbsent(
-                        Fingerprint.of(lane, row.event(), row.visit()), _ -> number)
-                    == number) {
+                || firstParts.isFirst(number, Fingerprint.of(lane, row.event(), row.visit()))) {
               sink.accept(lane, row);
             }
           });
     }
   }
 
-  /** One batch. A step and a term that are the same events are read once. */
+  /**
+   * One batch. A step and a term that are the same events are read once. Each guard judges all
+   * events before the next begins, so that a long list takes no more heap than a short one.
+   */
   private final class Pass {
     private final Timelines.Batch batch;
-    private final Map<List<Input>, ValueRows> read = new HashMap<>();
+    private final Map<List<Input>, ValueRows> kept = new HashMap<>();
+    private long keptRows;
 
     Pass(Timelines.Batch batch) {
       this.batch = batch;
-    }
-
-    long rowsRead() {
-      return read.values().stream().mapToLong(rows -> rows.keys.size()).sum();
     }
 
     void forEachKey(boolean ofDates, boolean oneIsEnough, LongConsumer keys) {
@@ -150,69 +165,115 @@ final class PairedSelection implements Timelines.Selection {
               (lane, row) -> keys.accept(Keys.of(lane, ofDates ? row.localDate() : row.time())));
           continue;
         }
-        ValueRows own =
-            rowsOf(List.of(new Input(part.events, part.tests.getFirst().conversions())));
-        Judge judge = judgeOf(part.tests.getFirst().guard());
-        for (int row = 0, settled = -1; row < own.keys.size(); row++) {
-          long key = own.keys.buffer[row];
-          long visit = readsVisits ? own.visits.buffer[row] : 0;
-          if (Keys.lane(key) != settled
-              && judge.passes(key, visit, own.stored.buffer[row], own.scalings.get(row))) {
-            keys.accept(key);
-            settled = oneIsEnough ? Keys.lane(key) : settled;
-          }
-        }
+        ValueSource.Test test = part.tests.getFirst();
+        ValueRows own = rowsOf(part, test);
+        passing(test.guard(), own, oneIsEnough).stream()
+            .forEach(row -> keys.accept(own.keys.buffer[row]));
       }
     }
 
     void forEachEvent(Part part, Timelines.EventSink sink) {
-      List<Judge> judges = part.tests.stream().map(test -> judgeOf(test.guard())).toList();
-      List<Scalings> scalings =
-          part.tests.stream().map(test -> new Scalings(test.conversions())).toList();
+      Predicate<Result> passes = judge(part);
       part.events.readEvents(
           batch,
           (lane, row) -> {
             long key = Keys.of(lane, byDay ? row.localDate() : row.time());
-            long visit = readsVisits ? row.visit() : 0;
-            for (int at = 0; at < judges.size(); at++) {
-              if (!judges
-                  .get(at)
-                  .passes(key, visit, row.exactValue(), scalings.get(at).of(row.unit()))) {
-                return;
-              }
+            if (passes.test(
+                new Result(key, readsVisits ? row.visit() : 0, row.exactValue(), row.unit()))) {
+              sink.accept(lane, row);
             }
-            sink.accept(lane, row);
           });
     }
 
-    private Judge judgeOf(Guard guard) {
+    /** Events are known again by their results, since a second read may have another order. */
+    private Predicate<Result> judge(Part part) {
+      Predicate<Result> passesSoFar = _ -> true;
+      Scratch scratch = Scratch.ofBatch();
+      for (ValueSource.Test test : part.tests) {
+        ValueRows own = rowsOf(part, test);
+        BitSet rows = passing(test.guard(), own, /* oneIsEnough= */ false);
+        scratch.charge((long) Result.LONGS * rows.cardinality());
+        Set<Result> passed = HashSet.newHashSet(rows.cardinality());
+        rows.stream()
+            .mapToObj(
+                row ->
+                    new Result(
+                        own.keys.buffer[row],
+                        own.visit(row),
+                        own.stored.buffer[row],
+                        own.scalings.get(row).storedUnit))
+            .filter(passesSoFar)
+            .forEach(passed::add);
+        passesSoFar = passed::contains;
+      }
+      return passesSoFar;
+    }
+
+    /**
+     * @param oneIsEnough whether it may leave out all but one of a patient's rows
+     */
+    private BitSet passing(Guard guard, ValueRows own, boolean oneIsEnough) {
       Cancellation.check();
       if (!(guard instanceof Guard.Some(Guard.Count count, List<Guard> guards))) {
-        int lanes = batch.lanes()[batch.patients().length - 1] + 1;
-        return new Partners((Guard.Changed) guard, rowsOf(requireNonNull(terms.get(guard))), lanes)
-            ::pairWith;
+        return withPartners((Guard.Changed) guard, own, oneIsEnough);
       }
-      Judge[] judges = guards.stream().map(this::judgeOf).toArray(Judge[]::new);
-      if (judges.length == 1 && count.admits(1) && !count.admits(0)) {
-        return judges[0];
+      if (guards.size() == 1 && count.admits(1) && !count.admits(0)) {
+        return passing(guards.getFirst(), own, oneIsEnough);
       }
-      return (key, visit, value, scaling) -> {
-        int passed = 0;
-        for (Judge judge : judges) {
-          passed += judge.passes(key, visit, value, scaling) ? 1 : 0;
+      Scratch.ofBatch().charge((long) own.keys.size() * Short.BYTES / Long.BYTES);
+      // A query has at most 4,096 guards.
+      short[] passed = new short[own.keys.size()];
+      for (Guard each : guards) {
+        passing(each, own, /* oneIsEnough= */ false).stream().forEach(row -> passed[row]++);
+      }
+      var rows = new BitSet(passed.length);
+      for (int row = 0; row < passed.length; row++) {
+        if (count.admits(passed[row])) {
+          rows.set(row);
         }
-        return count.admits(passed);
-      };
+      }
+      return rows;
+    }
+
+    private BitSet withPartners(Guard.Changed guard, ValueRows own, boolean oneIsEnough) {
+      int lanes = batch.lanes()[batch.patients().length - 1] + 1;
+      var partners = new Partners(guard, rowsOf(requireNonNull(terms.get(guard))), lanes);
+      var rows = new BitSet(own.keys.size());
+      for (int row = 0, settled = -1; row < own.keys.size(); row++) {
+        if (row % ROWS_BETWEEN_CHECKS == 0) {
+          Cancellation.check();
+        }
+        long key = own.keys.buffer[row];
+        if (Keys.lane(key) != settled
+            && partners.pairWith(
+                key, own.visit(row), own.stored.buffer[row], own.scalings.get(row))) {
+          rows.set(row);
+          settled = oneIsEnough ? Keys.lane(key) : settled;
+        }
+      }
+      return rows;
+    }
+
+    private ValueRows rowsOf(Part part, ValueSource.Test test) {
+      return rowsOf(List.of(new Input(part.events, test.conversions())));
     }
 
     private ValueRows rowsOf(List<Input> inputs) {
-      return read.computeIfAbsent(
-          inputs,
-          _ -> {
-            ValueRows rows = new ValueRows(byDay, readsVisits);
-            inputs.forEach(input -> rows.read(input.events, input.conversions, batch));
-            return rows;
-          });
+      ValueRows rows = kept.get(inputs);
+      if (rows == null) {
+        if (keptRows > MOST_KEPT_ROWS) {
+          kept.clear();
+          keptRows = 0;
+        }
+        rows = new ValueRows(byDay, readsVisits);
+        for (Input input : inputs) {
+          Cancellation.check();
+          rows.read(input.events, input.conversions, batch);
+        }
+        kept.put(inputs, rows);
+        keptRows += rows.keys.size();
+      }
+      return rows;
     }
   }
 }

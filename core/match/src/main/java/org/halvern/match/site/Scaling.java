@@ -14,6 +14,8 @@ final class Scaling {
   /** Outside this range of factors, doubles could lose more than their last digits. */
   private static final double LARGEST_FACTOR = 1e100;
 
+  final String storedUnit;
+
   /** The unit that results. */
   final String unit;
 
@@ -36,6 +38,7 @@ final class Scaling {
                 .add(BigDecimal.valueOf(conversion.plus()));
       }
     }
+    storedUnit = stored;
     unit = now;
     factor = times;
     plus = added;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A batch's events with their values. They are numbered as they come. */
 final class ValueRows {
-  /** What a row takes of the heap, with its places in the orders, as so many instants. */
+  /** What a row takes of the heap, with its places in one {@link Partners}, as so many instants. */
   private static final int INSTANTS_PER_ROW = 8;
 
   /** As {@link Keys}. */
@@ -38,10 +38,12 @@ final class ValueRows {
 
   void read(Timelines.Selection events, List<Conversion> conversions, Timelines.Batch batch) {
     Scalings ofUnits = new Scalings(conversions);
+    Scratch scratch = Scratch.ofBatch();
     events.readEvents(
         batch,
         (lane, row) -> {
-          Scratch.checkFits((long) INSTANTS_PER_ROW * keys.size());
+          scratch.checkFits((long) INSTANTS_PER_ROW * keys.size());
+          scratch.charge(INSTANTS_PER_ROW);
           keys.add(Keys.of(lane, byDay ? row.localDate() : row.time()));
           stored.add(row.exactValue());
           scalings.add(ofUnits.of(row.unit()));
@@ -49,6 +51,10 @@ final class ValueRows {
             visits.add(row.visit());
           }
         });
+  }
+
+  long visit(int row) {
+    return withVisits ? visits.buffer[row] : 0;
   }
 
   /** The rows by patient and time, once all are read. */

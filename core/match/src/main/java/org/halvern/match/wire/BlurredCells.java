@@ -208,7 +208,7 @@ final class BlurredCells {
 
   private void place(int channel, long first, long copies) {
     scratch.charge(copies);
-    Scratch.checkFits(placed.size() + copies);
+    scratch.checkFits(placed.size() + copies);
     for (long copy = 0; copy < copies; copy++) {
       placed.add(first + copy * Entries.SECOND + channel);
     }

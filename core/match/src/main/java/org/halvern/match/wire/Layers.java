@@ -49,7 +49,7 @@ public final class Layers {
   /** Counts the numbers that a record has added, or other rows as so many. */
   public void charge(long added) {
     numbers += added;
-    Scratch.checkFits(numbers);
+    scratch.checkFits(numbers);
     scratch.charge(added);
   }
 

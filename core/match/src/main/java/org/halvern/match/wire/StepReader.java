@@ -141,7 +141,7 @@ public final class StepReader {
 
   static void makeRoom(LongArrayList steps, Scratch scratch) {
     if (steps.size() + LEAST_ROOM > steps.buffer.length) {
-      Scratch.checkFits(steps.size());
+      scratch.checkFits(steps.size());
       scratch.charge(steps.size() / 2);
       steps.buffer = Arrays.copyOf(steps.buffer, steps.size() + steps.size() / 2 + 64 * LEAST_ROOM);
     }

@@ -25,6 +25,8 @@ import org.halvern.match.wire.Ask;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.testkit.CpuTime;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -239,7 +241,6 @@ class DenseHistoriesTest {
         .isEqualTo(Collections.nCopies(8, "80"));
   }
 
-  /** Three sites take turns, and a fourth has a copy of every nth event. */
   @ParameterizedTest
   @CsvSource({
     "200000, 'AT LEAST 40002 \"A*\" WITHIN 60000 SECONDS AFTER IT ELSEWHERE', 0",
@@ -249,16 +250,31 @@ class DenseHistoriesTest {
     "200000, 'AT LEAST 40002 \"A*\" ENDING WITHIN 60000 SECONDS AFTER IT ELSEWHERE', 0"
   })
   void aLargeCountIsNotMadeAnewForEveryStep(int copied, String guard, long count) {
-    for (int second = 1; second <= 200_000; second++) {
-      add("site" + second % 3, "p", "A" + second, second);
-      if (second % copied == 0) {
-        add("copies", "p", "A" + second, second);
-      }
-    }
-    MemoryNetwork network = new MemoryNetwork(events);
+    MemoryNetwork network = withCopies(200_000, copied);
     assertTimeoutPreemptively(
         Duration.ofSeconds(30),
         () -> assertThat(network.run("\"A*\" AND " + guard).count()).isEqualTo(count));
+  }
+
+  @Test
+  @KnownBug("the time of a large count")
+  void aLargeCountOfSharedInstantsByTheirEndsCostsAboutAsMuchAsASmallOne() {
+    MemoryNetwork network = withCopies(30_000, 1);
+    String text = "\"A*\" AND AT LEAST %d \"A*\" ENDING WITHIN 15000 SECONDS AFTER IT ELSEWHERE";
+    assertThat(CpuTime.of(() -> network.run(text.formatted(15_002))))
+        .as("the time of a large count")
+        .isLessThan(CpuTime.of(() -> network.run(text.formatted(2))).multipliedBy(3));
+  }
+
+  /** Three sites take turns, and a fourth has a copy of every nth event. */
+  private MemoryNetwork withCopies(int seconds, int nth) {
+    for (int second = 1; second <= seconds; second++) {
+      add("site" + second % 3, "p", "A" + second, second);
+      if (second % nth == 0) {
+        add("copies", "p", "A" + second, second);
+      }
+    }
+    return new MemoryNetwork(events);
   }
 
   private static List<String> countsOfDensePatient(

@@ -14,12 +14,16 @@ import org.halvern.language.Stage;
 import org.halvern.model.Event;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.TimeScale;
+import org.halvern.testkit.CpuTime;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.TimelineGenerator;
 import org.halvern.testkit.TinyDomain;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReferenceTest {
   private static final int DENSE_EVENTS = 200_000;
@@ -105,6 +109,17 @@ class ReferenceTest {
     String text =
         "LAST COMPLETION OF (\"C3\" THEN \"*\" THEN \"*\" AND NOT \"C9\" BEFORE IT ALL WITHIN 1 DAY)";
     assertThat(index(text, densePatient())).hasValue((DENSE_EVENTS - 50 + 3 + 24) * 3_600L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ITS VALUE > 2 TIMES", "AT LEAST 51 CODES OF"})
+  @KnownBug("the time of a long window")
+  void aLongWindowThatFindsNothingCostsAboutAsMuchAsAShortOne(String guard) {
+    List<Event> events = densePatient().subList(0, 6_000);
+    String text = "\"*\" AND " + guard + " \"*\" WITHIN %d HOURS BEFORE IT AT THE SAME SITE";
+    assertThat(CpuTime.of(() -> index(text.formatted(6_000), events)))
+        .as("the time of a long window")
+        .isLessThan(CpuTime.of(() -> index(text.formatted(1), events)).multipliedBy(3));
   }
 
   private static List<Event> densePatient() {

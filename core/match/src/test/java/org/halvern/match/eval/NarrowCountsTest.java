@@ -41,7 +41,7 @@ class NarrowCountsTest {
                 0,
                 List.of(new Op.Limit(0, false, false), new Op.Limit(1, false, true)),
                 random.nextInt(1, 5),
-                Guard.Where.values()[seed % Guard.Where.values().length],
+                List.of(Guard.Where.values()).get(seed % Guard.Where.values().length),
                 Leaf.Key.CODE);
         long[] keys = among.keys == null || random.nextBoolean() ? among.starts : among.keys;
         long[] slid =

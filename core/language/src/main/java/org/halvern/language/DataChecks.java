@@ -258,11 +258,11 @@ public final class DataChecks {
             .map(each -> new UnitUse(each.compared(), each.compared().unit(), each.unitProbe())));
   }
 
-  /** With those chosen before. The census has passed {@link #checkUnits}. */
+  /** A unit that was chosen before stays. The census has passed {@link #checkUnits}. */
   Map<OpenUnits.Place, Selector.Unit> chooseUnits(Census census) {
     Map<OpenUnits.Place, Selector.Unit> chosen = new HashMap<>(openUnits.chosen);
     unitUses()
-        .filter(use -> use.unit() instanceof Selector.Unit.Unstated)
+        .filter(use -> openUnits.has(use.unit()) && !(use.unit() instanceof Selector.Unit.Stated))
         .forEach(
             use ->
                 chosen.put(
@@ -303,7 +303,9 @@ public final class DataChecks {
   /** Refuses, at its place, a comparison that breaks the {@link UnitRules}. */
   public void checkUnits(Census census, boolean ofAllSites) {
     unitUses()
-        .filter(use -> openUnits.has(use.unit()) && census.mixesRareUnits(use.probe()))
+        // A unit may be common at a missing site.
+        .filter(use -> ofAllSites && openUnits.has(use.unit()))
+        .filter(use -> census.mixesRareUnits(use.probe()))
         .findFirst()
         .ifPresent(
             use -> {

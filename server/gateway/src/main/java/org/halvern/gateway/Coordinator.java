@@ -101,7 +101,7 @@ record Coordinator(
             then -> onEarlier(() -> readOn(then, written, memory)));
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
-    return finish(attempt, question, memory, abandoned);
+    return finishInCommonUnits(attempt, question, memory, abandoned);
   }
 
   private static Question plan(
@@ -118,6 +118,22 @@ record Coordinator(
         new Question.Earlier(
             then.whole.id(),
             asker.planEarlier(earlier, attempt.request, snapshot, attempt.deadline)));
+  }
+
+  private static Question planAgain(Attempt attempt, ParsedQuery query, Question asked) {
+    return plan(attempt, query, _ -> Objects.requireNonNull(asked.earlier()).question().query());
+  }
+
+  /** A site that was too slow for {@link #withUnits} may tell of a common unit only in the answer. */
+  private QueryResult finishInCommonUnits(
+      Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
+      throws InterruptedException {
+    QueryResult answer = finish(attempt, question, memory, abandoned);
+    ParsedQuery asked = question.query();
+    ParsedQuery due = attempt.asker.needsUnitsFor(asked) ? asked.inUnitsOf(answer.census()) : asked;
+    return due.equals(asked)
+        ? answer
+        : finishInCommonUnits(attempt, planAgain(attempt, due, question), memory, abandoned);
   }
 
   /** Asks the sites for the units that the query leaves open, if the asker needs those. */
@@ -187,9 +203,7 @@ record Coordinator(
     }
     // The site that was missing may be the one at which a unit is common.
     ParsedQuery query = withUnits(attempt, asked.query().inUnitsAsWritten(), memory, abandoned);
-    Question question =
-        plan(attempt, query, _ -> Objects.requireNonNull(asked.earlier()).question().query());
-    return finish(attempt, question, memory, abandoned);
+    return finishInCommonUnits(attempt, planAgain(attempt, query, asked), memory, abandoned);
   }
 
   /** One try at a request, once it has its snapshot and that of {@code newSince}. */

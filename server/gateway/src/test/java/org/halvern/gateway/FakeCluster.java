@@ -120,6 +120,9 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   /** Sites that hold another history. */
   final Set<String> rewoundSites = ConcurrentHashMap.newKeySet();
 
+  /** Sites that miss the first plan which they are sent, and answer the later ones. */
+  final Set<String> lateSites = ConcurrentHashMap.newKeySet();
+
   /** What a site gives when it is asked for its totals. The others refuse. */
   final Map<String, Totals> totals = new ConcurrentHashMap<>();
 
@@ -152,6 +155,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   private final SystemClock clock = new SystemClock();
   private final List<Relay> relays = new ArrayList<>();
   final List<CodeCensus> censuses = new ArrayList<>();
+  private final Map<String, Long> firstSalts = new ConcurrentHashMap<>();
   private final MemorySites data;
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -284,6 +288,10 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
       throw new Refusal(SiteCalls.NEVER_HERE, "another history");
     }
     Request request = RecordCodec.decode(Slice.of(asked.getRequest().toByteArray()), Request.class);
+    if (lateSites.contains(asked.getSite())
+        && firstSalts.computeIfAbsent(asked.getSite(), _ -> request.salt()) == request.salt()) {
+      throw new Refusal(SiteCalls.NEVER_HERE, "too late");
+    }
     while (!call.isCancelled()
         && (stalledSites.contains(asked.getSite())
             || stalledReplicas.contains(replica)

@@ -15,6 +15,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
 import org.halvern.model.query.Census;
+import org.halvern.model.query.UnitPatients;
 import org.junit.jupiter.api.Test;
 
 class DataChecksTest {
@@ -38,6 +39,17 @@ class DataChecksTest {
         .hasMessageContaining("\"\" (none), \"mg\"");
     assertThatThrownBy(() -> checkUnits("(\"B\" OR \"C\") > 5", true, stored))
         .hasMessageStartingWith("\"B\" and \"C\" are stored in several units");
+  }
+
+  @Test
+  void mixedRareUnitsAreRefusedUnlessASiteIsMissing() {
+    DataChecks checks = ParsedQuery.parse("\"A\" > 5").dataChecks();
+    Census census = new Census(checks.probes());
+    census.addRareUnit(0, new UnitPatients("A", "mg", 30));
+    census.addRareUnit(0, new UnitPatients("A", "g", 30));
+    checks.checkUnits(census, /* ofAllSites= */ false);
+    assertThatThrownBy(() -> checks.checkUnits(census, /* ofAllSites= */ true))
+        .hasMessageContaining("several units");
   }
 
   @Test

@@ -59,6 +59,9 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
       throw overload;
     }
     asker.noteOutcome(answer.canBeFinished());
+    if (!answer.canBeFinished() || !request.siteWait().isPositive()) {
+      return madeFinal(answer, request, asker, memory, token, startNanos, abandoned);
+    }
     // Each attempt is a whole query, so one that fails though its sites are up makes the next wait.
     Duration pause = POLL_PERIOD;
     Deadline next = Deadline.now();
@@ -83,13 +86,10 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
         next = Deadline.after(pause);
       }
     }
-    return madeFinal(answer, request, asker, memory, token, startNanos, abandoned);
+    return checkedAgain(answer, request, asker, memory, token, startNanos, abandoned);
   }
 
-  /**
-   * The last step before any answer's first byte. While it waited or ran, its token may have been
-   * revoked, and patients may have withdrawn.
-   */
+  /** The last step before the first byte of an answer that has not waited. */
   QueryResult madeFinal(
       QueryResult answer,
       QueryBody request,
@@ -99,10 +99,21 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
       long startNanos,
       BooleanSupplier abandoned)
       throws InterruptedException {
-    boolean hasWaited = answer.canBeFinished() && request.siteWait().isPositive();
-    if (!hasWaited && System.nanoTime() - startNanos <= LONG_REQUEST.toNanos()) {
-      return answer;
-    }
+    return System.nanoTime() - startNanos <= LONG_REQUEST.toNanos()
+        ? answer
+        : checkedAgain(answer, request, asker, memory, token, startNanos, abandoned);
+  }
+
+  /** While it waited or ran, its token may have been revoked, and patients may have withdrawn. */
+  private QueryResult checkedAgain(
+      QueryResult answer,
+      QueryBody request,
+      Asker asker,
+      MemoryBudget.Account memory,
+      TokenCheck token,
+      long startNanos,
+      BooleanSupplier abandoned)
+      throws InterruptedException {
     long waitEndNanos = startNanos + request.siteWait().toNanos();
     Deadline due = new Deadline(waitEndNanos + request.timeout().toNanos());
     while (!stillHolds(answer, token, due)) {

@@ -227,6 +227,18 @@ class HeldAnswersTest {
   }
 
   @Test
+  void norDoesOneThatIsRevokedDuringTheAttemptThatEndsAShortWait() throws Exception {
+    cluster.token = "reader";
+    CompletableFuture<Reply> reply = waitAmidAGapAtTheLedger();
+    cluster.stalledSites.add("c");
+    mend();
+    await(() -> cluster.heldCalls.get() > 0);
+    revoked.set(true);
+    cluster.stalledSites.clear();
+    assertThat(reply.join().status()).isEqualTo(401);
+  }
+
+  @Test
   void membersAreChargedWhileTheirQueryStillRuns() throws Exception {
     cluster.stalledSites.add("c");
     CompletableFuture<Reply> reply =

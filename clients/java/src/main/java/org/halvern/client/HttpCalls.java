@@ -111,7 +111,7 @@ final class HttpCalls implements AutoCloseable {
           HttpResponse<HttpReply> reply =
               nodes.send(addressed, HttpReply.HANDLER, SILENCE, retryTime, others);
           nodes.noteReply(node, reply);
-          return reply.body().requireSuccess();
+          return reply.body().requireWhole().requireSuccess();
         });
   }
 
@@ -206,7 +206,7 @@ final class HttpCalls implements AutoCloseable {
                     List.of(),
                     body::takeStall)
                 .body()
-                .requireSuccess();
+                .requireWhole().requireSuccess();
           } catch (IOException e) {
             var _ = body.takeStall(); // It must not count against the next attempt.
             body.rethrowFailure();
@@ -244,7 +244,7 @@ final class HttpCalls implements AutoCloseable {
           return nodes
               .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime, List.of())
               .body()
-              .requireSuccess();
+              .requireWhole().requireSuccess();
         });
   }
 

@@ -39,12 +39,16 @@ public record HttpReply(int status, JsonNode body) {
         answer = MissingNode.getInstance();
       }
       body.transferTo(OutputStream.nullOutputStream());
-      // A proxy that ends a body by closing the connection makes half of one look whole.
-      if (status == 200 && !answer.isObject()) {
-        throw new IOException("the reply was cut off");
-      }
-      return new HttpReply(status, answer);
+      return new HttpReply(status, answer).requireWhole();
     }
+  }
+
+  /** A proxy that ends a body by closing the connection makes half of one look whole. */
+  HttpReply requireWhole() throws IOException {
+    if (status / 100 == 2 && !body.isContainerNode()) {
+      throw new IOException("the reply was cut off");
+    }
+    return this;
   }
 
   static HttpReply parse(int status, byte[] body) {

@@ -339,6 +339,14 @@ class HalvernClientTest {
   }
 
   @Test
+  void halfOfAnyOtherReplyIsNotTakenForAnEmptyOne() throws IOException {
+    var replies = List.of("{\"sources\":[\"om", "", "{\"sources\":[\"omop\"]}").iterator();
+    try (var client = client(node(exchange -> reply(exchange, 200, replies.next())))) {
+      assertThat(client.callSite("a", "GET", "/v1/sources", null).path("sources")).hasSize(1);
+    }
+  }
+
+  @Test
   void halfOfAReplyIsAskedForAgain(@TempDir Path folder) throws IOException {
     var replies = List.of("{\"count\":4", "{\"count\":41}", "PK", EMPTY_ZIP).iterator();
     try (var client = client(node(exchange -> reply(exchange, 200, replies.next())))) {

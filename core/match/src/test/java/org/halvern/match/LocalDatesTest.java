@@ -21,6 +21,7 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -317,6 +318,15 @@ class LocalDatesTest {
     given("p drug 2021-01-01", "p bleed 2020-12-31T21:00-05:00");
     assertMembers("'drug' LASTING UNTIL THE NEXT 'bleed' CLIPPED TO '2020-12-31'");
     assertMembers("'drug' LASTING UNTIL THE NEXT 'bleed' CLIPPED FROM '2021-01-01'", "p");
+  }
+
+  @Test
+  @KnownBug("the joined period has lost its last entry's date")
+  void soDoesTheClipOfAJoinedPeriod() {
+    given("p drug 2020-12-01", "p drug 2021-01-01", "p bleed 2020-12-31T21:00-05:00");
+    assertThat(answer("'drug' LASTING UNTIL THE NEXT 'bleed' CLIPPED FROM '2021-01-01'"))
+        .as("the joined period has lost its last entry's date")
+        .containsOnlyKeys("p");
   }
 
   @Test

@@ -206,7 +206,8 @@ final class HttpCalls implements AutoCloseable {
                     List.of(),
                     body::takeStall)
                 .body()
-                .requireWhole().requireSuccess();
+                .requireWhole()
+                .requireSuccess();
           } catch (IOException e) {
             var _ = body.takeStall(); // It must not count against the next attempt.
             body.rethrowFailure();
@@ -244,7 +245,8 @@ final class HttpCalls implements AutoCloseable {
           return nodes
               .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime, List.of())
               .body()
-              .requireWhole().requireSuccess();
+              .requireWhole()
+              .requireSuccess();
         });
   }
 

@@ -330,6 +330,17 @@ class LocalDatesTest {
   }
 
   @Test
+  @KnownBug("the clip has made two periods equal")
+  void aClipGivesNoPeriodTwice() {
+    given("p stay 2020-12-28T12:00+11:00 2021-01-01T08:00+11:00", "p stay 2021-01-01 2021-01-01");
+    assertThat(answer("'stay' CLIPPED FROM '2021-01-01'").values())
+        .flatMap(Member::periods)
+        .map(Period::start)
+        .as("the clip has made two periods equal")
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aPeriodFromATimeToADateAloneLastsAsLongInEveryZone() {
     given(
         "utc stay 2020-03-01T18:00Z 2020-03-01",

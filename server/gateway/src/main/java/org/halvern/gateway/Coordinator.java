@@ -124,7 +124,9 @@ record Coordinator(
     return plan(attempt, query, _ -> Objects.requireNonNull(asked.earlier()).question().query());
   }
 
-  /** A site that was too slow for {@link #withUnits} may tell of a common unit only in the answer. */
+  /**
+   * A site that was too slow for {@link #withUnits} may tell of a common unit only in the answer.
+   */
   private QueryResult finishInCommonUnits(
       Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
       throws InterruptedException {

@@ -7,6 +7,7 @@ import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 import static org.halvern.cli.cases.Hospitals.retraction;
 import static org.halvern.cli.cases.Hospitals.time;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import org.halvern.cli.Run;
 import org.halvern.client.Correction;
 import org.halvern.model.Event;
@@ -257,6 +259,63 @@ final class CorrectionsHoldTest {
   }
 
   @Test
+  void aValueThatIsCorrectedBackStillOutranksItsSource() throws IOException {
+    load(resultInVisit(1, "e1", 6.1)).succeeded();
+    correctValue(only(POTASSIUM), 4.1);
+    load(resultInVisit(2, "e1", 4.1)).succeeded();
+    correctValue(only(POTASSIUM), 6.1);
+    load(resultInVisit(3, "e1", 4.1)).succeeded();
+    assertThat(values(POTASSIUM)).containsExactly(6.1);
+  }
+
+  @Test
+  void aCorrectedSupplyStaysWhenItsDispenseMoves() throws IOException {
+    load(dispense(1, "2024-01-05")).succeeded();
+    Event drug = only("RXNORM:83367");
+    var tags = new TreeMap<>(drug.details().tags());
+    tags.put("days_supply", "30");
+    sites.write(
+        "a",
+        Hospitals.corrected(drug, drug.time(), Double.NaN)
+            .with(drug.details().withTags(ImmutableSortedMap.copyOfSorted(tags))));
+    load(dispense(2, "2024-01-06")).succeeded();
+    assertThat(only("RXNORM:83367").localDate()).isEqualTo(time("2024-01-06"));
+    assertThat(only("RXNORM:83367").details().tags()).containsEntry("days_supply", "30");
+  }
+
+  @Test
+  void aCorrectedStayStopsItsEncountersOtherClassOnce() throws IOException {
+    load(openStay()).succeeded();
+    Event stay = only("ADT:stay");
+    sites.write("a", Hospitals.corrected(stay, time("2024-01-27"), Double.NaN));
+    Path visit = fhir(Fhir.stay(who, 2, who, "2024-01-28", "2024-01-28").replace("IMP", "AMB"));
+    assertThat(load(visit).expect(2).err()).contains(stay.id(), "no longer gives");
+    load(visit, "--yes").succeeded();
+    load(visit, "--replace").succeeded();
+  }
+
+  @Test
+  void aCorrectedCodeDoesNotOutliveItsPlaceInAResource() throws IOException {
+    load(panel(1, "8480-6", 190, "8462-4", 800)).succeeded();
+    correctValue(only("LOINC:8462-4"), 80);
+    Path shrunk = panel(2, "8480-6", 190);
+    assertThat(load(shrunk).expect(2).err()).contains("LOINC:8462-4");
+    retract("LOINC:8462-4");
+    load(shrunk).succeeded();
+  }
+
+  @Test
+  void aStayThatWasMovedToAnotherPatientStopsAtItsDischarge() throws IOException {
+    load(openStay()).succeeded();
+    for (Event event : List.of(only("ADT:admission"), only("ADT:stay"))) {
+      sites.write("a", Hospitals.corrected(event, event.time(), Double.NaN).withPatient(who + "b"));
+    }
+    assertThat(load(endedStay()).expect(2).err()).contains("another patient", "ADT:discharge");
+    load(endedStay(), "--yes").succeeded();
+    load(endedStay(), "--replace").succeeded();
+  }
+
+  @Test
   void aMergeStopsAtTheCorrectedBirthThatItWouldLeaveBehind() throws IOException {
     load(fhir(Fhir.patient(who, 1, ""), Fhir.patient(who + "b", 1, ""))).succeeded();
     Event birth = only("PERSON:birth");
@@ -339,6 +398,42 @@ final class CorrectionsHoldTest {
     assertThat(with(POTASSIUM)).as("the retracted result").isEmpty();
   }
 
+  @Test
+  @KnownBug("the status of the corrected stay")
+  void aCorrectedEventGetsItsSourcesLaterTags() throws IOException {
+    load(openStay()).succeeded();
+    correctValue(only("ADT:stay"), 1);
+    if (load(endedStay()).exitCode() != 2) {
+      assertThat(only("ADT:stay").details().tags())
+          .as("the status of the corrected stay")
+          .containsEntry("status", "finished");
+    }
+  }
+
+  @Test
+  @KnownBug("the amended value")
+  void aCorrectedUnitDoesNotHideAnAmendedValue() throws IOException {
+    load(resultInVisit(1, "e1", 41)).succeeded();
+    Event old = only(POTASSIUM);
+    sites.write("a", new Event(old.id(), 2, false, who, POTASSIUM, old.time(), 41, "mmol/L"));
+    if (load(resultInVisit(2, "e1", 4.1)).exitCode() != 2) {
+      assertThat(values(POTASSIUM)).as("the amended value").containsExactly(4.1);
+    }
+  }
+
+  @Test
+  @KnownBug("the end of the corrected stay")
+  void aCorrectionFromBeforeAStayEndedDoesNotOpenIt() throws IOException {
+    load(openStay()).succeeded();
+    Event open = only("ADT:stay");
+    load(endedStay()).succeeded();
+    var _ = catchThrowable(() -> correctValue(open, 1));
+    load(endedStay(), "--replace").succeeded();
+    assertThat(only("ADT:stay").atEnd().map(Event::localDate))
+        .as("the end of the corrected stay")
+        .contains(time("2024-02-03"));
+  }
+
   private Event retract(String code) {
     Event event = only(code);
     sites.write("a", retraction(event));
@@ -363,6 +458,14 @@ final class CorrectionsHoldTest {
   private Path resultInVisit(int version, String visit, double value) throws IOException {
     String more = Fhir.result("2823-3", value) + ",'encounter':{'reference':'Encounter/%s'}";
     return fhir(Fhir.observation(who, version, who, "2024-01-05", more.formatted(visit)));
+  }
+
+  private Path dispense(int version, String day) throws IOException {
+    return fhir(
+        Fhir.medication("m", 1, "83367"),
+        Fhir.order(who, version, who, day, "m")
+            .replace("MedicationRequest", "MedicationDispense")
+            .replace("'authoredOn'", "'daysSupply':{'value':300,'unit':'d'},'whenHandedOver'"));
   }
 
   private Run loadInstead(Path input) {

@@ -338,6 +338,19 @@ final class KeptRowsTest {
   }
 
   @Test
+  void theDecimalMarksOfOneTableOutlastTheReplacingOfAnother() throws IOException {
+    String results =
+        "measurement_id,person_id,measurement_concept_id,measurement_date,value_source_value\n";
+    String byPoint = results + "1,p1,7,2024-01-05,\">150,000\"\n2,p1,7,2024-01-06,<0.5\n";
+    String byComma = results + "3,p2,7,2024-02-05,\"<0,5\"\n";
+    load(sites.folder("concept.csv", CONCEPTS, "measurement.csv", byPoint)).succeeded();
+    load(visits("1,p1,9202,2024-01-01,2024-01-01,ER"), "--replace").succeeded();
+    Path delta = sites.folder("concept.csv", CONCEPTS, "measurement.csv", byComma);
+    load(delta, "--add").succeeded();
+    assertThat(sites.with("OMOP:7")).contains("p1 150000.0");
+  }
+
+  @Test
   void aRowThatIsSpelledOtherwiseIsARepeat() throws IOException {
     load(sites.omop("1,p1,7.5")).succeeded();
     Path again =

@@ -264,12 +264,17 @@ public final class NewestRows implements AutoCloseable {
      * at its own pace, so another replica may lack it.
      */
     public Optional<Event> findFirstRevision(String id) {
+      return findFirstRevisions(id).stream().findFirst();
+    }
+
+    /** Likewise all of them, in no order. Each load that changes a FHIR event stores another. */
+    public List<Event> findFirstRevisions(String id) {
       return findAll(
               id,
               (source, row) -> source.revision(row) == 1 && !patients.isErased(source.patient(row)))
           .stream()
           .filter(event -> !event.deleted())
-          .findAny();
+          .toList();
     }
 
     private List<Event> findAll(String id, BiPredicate<RowSource, Integer> wanted) {

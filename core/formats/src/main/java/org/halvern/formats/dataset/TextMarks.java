@@ -8,7 +8,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
-import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.WrittenNumbers;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +91,7 @@ public final class TextMarks {
   /** Comes once all of the load's texts are noted, and before any gives an event. */
   public void settle(Intake intake) {
     for (DecimalMark mark : DecimalMark.values()) {
-      if (intake.terms().mode() != Mode.REPLACE && earlier.containsKey(SEEN + mark)) {
+      if (!intake.kept().isAfresh() && earlier.containsKey(SEEN + mark)) {
         seen.add(mark);
       }
     }

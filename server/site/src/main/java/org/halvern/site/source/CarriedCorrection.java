@@ -1,8 +1,10 @@
 package org.halvern.site.source;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Original;
 import org.halvern.model.End;
@@ -23,6 +25,9 @@ record CarriedCorrection(
     Original original,
     List<Event> leftOut) {
 
+  /** Stands for the digest of a field that both have changed, so that it never looks untouched. */
+  private static final String CONTESTED = "-";
+
   /**
    * @param add is given a correction for each code that the row has gained
    */
@@ -38,12 +43,14 @@ record CarriedCorrection(
     List<String> after = new ArrayList<>();
     for (RowField field : RowField.values()) {
       String was = field.in(before);
+      boolean isCorrected = !was.equals(field.digestOf(correction));
+      boolean hasChanged = !was.equals(field.digestOf(today));
       boolean follows =
-          was.equals(field.digestOf(correction))
-              && !was.equals(field.digestOf(today))
+          !isCorrected
+              && hasChanged
               && (field != RowField.VISIT || unchanged.patient().equals(today.patient()));
       both = follows ? field.copy(today, both) : both;
-      after.add(follows ? field.digestOf(today) : was);
+      after.add(follows ? field.digestOf(today) : isCorrected && hasChanged ? CONTESTED : was);
     }
     End end = both.details().end();
     if (end != null && end.time() < both.time()) {
@@ -74,12 +81,27 @@ record CarriedCorrection(
       // EarlierCorrections carries these over.
       return RowField.digestsOf(today);
     }
-    Event first =
-        finder.findFirstRevision(correction.id()).filter(original::saysTheSameAs).orElse(null);
-    if (first == null && isOpen(correction) && today.details().end() != null && !isOpen(today)) {
+    List<Event> forms =
+        finder.findFirstRevisions(correction.id()).stream()
+            .filter(original::saysTheSameAs)
+            .toList();
+    if (forms.isEmpty() && isOpen(correction) && today.details().end() != null && !isOpen(today)) {
       stop("is still open, though its row has ended");
     }
-    return RowField.digestsOf(first == null || !first.code().equals(today.code()) ? today : first);
+    return Arrays.stream(RowField.values())
+        .map(field -> recall(field, forms, today))
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Where the row's forms differ, the correction may have restored an earlier one. */
+  private static String recall(RowField field, List<Event> forms, Event today) {
+    List<String> digests =
+        forms.stream()
+            .filter(form -> form.code().equals(today.code()))
+            .map(field::digestOf)
+            .distinct()
+            .toList();
+    return digests.size() == 1 ? digests.getFirst() : field.digestOf(today);
   }
 
   private static boolean isOpen(Event event) {

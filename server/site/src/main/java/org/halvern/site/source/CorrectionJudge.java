@@ -95,6 +95,9 @@ final class CorrectionJudge {
   /** The ids of the corrected rows that a delta has only from the kept ones. */
   private final Set<String> onlyKept = ConcurrentHashMap.newKeySet();
 
+  /** The load's FHIR resources that may have corrections. */
+  private final Set<String> resources = ConcurrentHashMap.newKeySet();
+
   private boolean suspectsNewRows;
 
   CorrectionJudge(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
@@ -346,13 +349,17 @@ final class CorrectionJudge {
     }
   }
 
-  /** The event with this id comes from a resource of which all others were retracted. */
+  /** The event with this id comes from a resource of which all others left its patient. */
   void noteGained(String id, Event retraction) {
     retractedBefore.put(id, retraction.id());
   }
 
+  void noteResource(String resource) {
+    resources.add(resource);
+  }
+
   long heapBytes() {
-    return carriedBytes.sum();
+    return carriedBytes.sum() + Held.inEntries(resources.size());
   }
 
   private static String endOf(Event last) {
@@ -425,7 +432,23 @@ final class CorrectionJudge {
       corrections.noteLeft(one.original, !ofNewEvents.hasAnyOf(one.keysOfDate));
     }
     if (!one.original.hasLeft() && !ofAnySource.contains(one.row.id())) {
-      corrections.find(finder, one.row.id()).ifPresent(this::stopIfLeftByMerge);
+      Optional<Event> correction = corrections.find(finder, one.row.id());
+      correction.ifPresent(this::stopIfLeftByMerge);
+      correction.ifPresent(event -> stopIfLeftByItsResource(event, one.original));
+    }
+  }
+
+  /** A person's birth, sex and death hold whether or not their Patient still tells of them. */
+  private void stopIfLeftByItsResource(Event correction, Original row) {
+    if (!correction.deleted()
+        && !row.fields().isEmpty()
+        && !row.table().equals("Patient")
+        && resources.contains(StoredIds.resourceOf(row.id()))) {
+      request.stop(
+          ("at site %s, the event %s (%s) was corrected by id, and its %s no longer gives that"
+                  + " code. Retract it, load again, and correct the new events if need be; or give"
+                  + " --yes to keep it beside them")
+              .formatted(request.site(), row.id(), correction.code(), row.table()));
     }
   }
 
@@ -463,8 +486,9 @@ final class CorrectionJudge {
     String retraction = retractedBefore.getOrDefault(event.id(), retractedBefore.get(endOf(event)));
     if (retraction != null) {
       request.stop(
-          ("at site %s, the event %s was retracted by id, and its row now also gives the event %s,"
-                  + " %s on %s. Give --yes to save that, and retract it if it is as wrong")
+          ("at site %s, the event %s was retracted by id or corrected to another patient, and its row"
+                  + " now also gives the event %s, %s on %s. Give --yes to save that, and do the"
+                  + " same to it if it is as wrong")
               .formatted(
                   request.site(),
                   retraction,

@@ -168,6 +168,7 @@ final class DataSetEvents {
     List<Event> live = stored.stream().filter(row -> !row.deleted()).toList();
     for (StoredIds naming : corrections.namings()) {
       String resource = naming.of(sent.getFirst().id()).resource();
+      shared.judge().noteResource(resource);
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       matcher.passOverMoved(moved.taken());
       matcher.passOverErasedOfOthers(request).forEach(corrections::noteMet);
@@ -201,20 +202,22 @@ final class DataSetEvents {
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
     // A person outlives the retraction of all that was said of them.
-    boolean isRetracted =
+    boolean isDisowned =
         live.isEmpty()
             && request.holdsRows()
             && !request.replacesEarlierRelease()
             && !Differences.tableOf(sent.getFirst()).equals("Patient")
             && !corrected.isEmpty()
-            && corrected.values().stream().allMatch(one -> one.deleted() && !one.isErased());
+            && corrected.values().stream()
+                .allMatch(one -> takesFromItsPatient(one, sent.getFirst()));
     boolean isVisitRetracted =
-        isRetracted
+        isDisowned
+            && corrected.values().stream().allMatch(Event::deleted)
             && corrected.containsKey(0)
             && Differences.tableOf(sent.getFirst()).equals("Encounter");
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
       Event event = sent.get(ordinal);
-      if (isRetracted
+      if (isDisowned
           && !corrected.containsKey(ordinal)
           && moved.correctionOf(event).isEmpty()
           && resources.isOfNewCode(event, shared.ids().of(event.id()))) {
@@ -231,6 +234,16 @@ final class DataSetEvents {
       takeOfResource(
           event, Optional.ofNullable(corrected.get(ordinal)).or(() -> moved.correctionOf(event)));
     }
+  }
+
+  /** Whether it retracts its event, or gives it to another patient than the source did and does. */
+  private boolean takesFromItsPatient(Event correction, Event sent) {
+    return correction.deleted()
+        ? !correction.isErased()
+        : StoredCorrections.storedOriginal(batch.finder, correction.id())
+            .filter(row -> !row.isOf(correction.patient()))
+            .filter(_ -> !correction.patient().equals(request.patient(sent.patient())))
+            .isPresent();
   }
 
   private void takeOfResource(Event sent, Optional<Event> matched) {

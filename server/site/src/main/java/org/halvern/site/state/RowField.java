@@ -21,9 +21,10 @@ import org.halvern.model.Event;
 public enum RowField {
   CODE(Tags.COLUMN, Tags.SOURCE, Tags.STANDARD, Tags.SOURCE_ID, Tags.STANDARD_ID),
   TIME(Tags.WRITTEN_DATE, Tags.PRECISION),
-  END(Tags.WRITTEN_END, Tags.EMPTY_END, Tags.DAYS_SUPPLY),
+  END(Tags.WRITTEN_END, Tags.EMPTY_END),
   RESULT(Tags.RESULT, Tags.UNIT, AsWritten.idOf(Tags.UNIT), AsWritten.VALUE),
-  VISIT;
+  VISIT,
+  SUPPLY(Tags.DAYS_SUPPLY);
 
   @SuppressWarnings("ImmutableEnumChecker") // It is a List.of.
   private final List<String> tags;
@@ -66,6 +67,7 @@ public enum RowField {
                   event.unit(),
                   details.tags().getOrDefault(Tags.RESULT, ""));
           case VISIT -> VisitDates.asWritten(details.visit());
+          case SUPPLY -> details.tags().getOrDefault(Tags.DAYS_SUPPLY, "");
         });
   }
 

@@ -1,7 +1,9 @@
-# A late undo shows a person who has since withdrawn by another id
+# A late undo overruled a withdrawal of the same person by another id
 
-- **Found by** a model testing the ledger's changes, from reading how turns and merges meet.
-- **How it showed.** A withdrawn record was merged into another, so the load stopped until that was withdrawn too. Later an undo of the survivor, with its turn, timed out at a paused ledger node. The admin withdrew the person by the old id, with exit 0. When the node woke, complete answers listed the survivor. Had the undo arrived in time, that withdrawal would have hidden both.
-- **Cause.** A withdrawal records its [turn](../turns-of-an-admin.md) only for the ids that it names, since `WithdrawalRoutes` takes the ballot before it asks for merges. An undo adds merged records only if they share its patient's ballot. These two were withdrawn apart, so the acts have no subject in common.
-- **Still open.** An undo's turn could be checked against all of the person's records, also those that it leaves hidden. That would not cover a merge whose site is silent when the undo arrives; recording the withdrawal's turn for the merged records would.
-- **Test.** `LateUndoOfMergedRecordTest`, marked as a known bug.
+- **Found by** a model trying to break the ledger's fixes.
+- **How it showed.** Two merged records had each been withdrawn. An undo of one timed out at a paused node, and the admin then withdrew the other. When the node woke, answers listed the person.
+- **Cause.** The two acts named different records, so their [turns](../turns-of-an-admin.md) were never compared.
+- **Fix.** An undo takes its turn against all records of the person, also those that it does not show.
+- **Limit.** It does not know the merges of a site that is down.
+- **What failed.** Our first test passed without the fix. One act had hidden both of its records, so the undo already reached both.
+- **Test.** `LateUndoOfMergedRecordTest`.

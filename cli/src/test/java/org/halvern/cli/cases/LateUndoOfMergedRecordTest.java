@@ -14,14 +14,12 @@ import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.HttpServer;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An undo of one record first arrives after a withdrawal that names the person's other record. */
 final class LateUndoOfMergedRecordTest {
   @Test
-  @KnownBug("shown after the late undo")
   void aLateUndoDoesNotShowAPersonWhoWithdrewByAnotherId(@TempDir Path folder)
       throws IOException, InterruptedException {
     Path export = Files.createDirectory(folder.resolve("export"));

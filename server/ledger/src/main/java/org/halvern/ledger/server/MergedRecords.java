@@ -40,8 +40,9 @@ final class MergedRecords {
    * The further records that an act reaches.
    *
    * @param unasked the sites whose merges are unknown
+   * @param linked for an undo, all further records of those people, whether it shows them or not
    */
-  record Reached(Set<ByteString> records, Set<String> unasked) {}
+  record Reached(Set<ByteString> records, Set<String> unasked, Set<ByteString> linked) {}
 
   private record Heard(List<MergedPair> pairs, Set<String> unasked) {}
 
@@ -77,7 +78,7 @@ final class MergedRecords {
       String who, List<ByteString> patients, WithdrawalsNow before, WithdrawalsNow act) {
     Heard heard = askSites();
     if (heard.pairs.isEmpty()) {
-      return new Reached(Set.of(), heard.unasked);
+      return new Reached(Set.of(), heard.unasked, Set.of());
     }
     Withdrawals earlier = listOf(before);
     Withdrawals now = listOf(admin.withdrawals());
@@ -89,7 +90,7 @@ final class MergedRecords {
             heard.pairs,
             (named, other) -> !in(now, other).isHidden() || wentTogether(earlier, named, other));
     hide(who, others, act);
-    return new Reached(others, heard.unasked);
+    return new Reached(others, heard.unasked, Set.of());
   }
 
   /** Those whom an undo of these patients shows too. */
@@ -98,7 +99,8 @@ final class MergedRecords {
     Withdrawals list = heard.pairs.isEmpty() ? Withdrawals.NONE : listOf(now);
     return new Reached(
         companions(patients, heard.pairs, (named, other) -> wentTogether(list, named, other)),
-        heard.unasked);
+        heard.unasked,
+        companions(patients, heard.pairs, (_, _) -> true));
   }
 
   private static boolean wentTogether(Withdrawals list, ByteString one, ByteString other) {

@@ -76,10 +76,12 @@ record WithdrawalRoutes(
             .map(name -> ByteString.copyFrom(Withdrawals.keysOf(List.of(name))))
             .toList();
     Reached reached = order == Order.UNDO ? merged.hiddenWith(named, before) : null;
+    byte[] people = keys;
     if (reached != null) {
+      people = Bytes.concat(keys, ByteString.copyFrom(reached.linked()).toByteArray());
       keys = Bytes.concat(keys, ByteString.copyFrom(reached.records()).toByteArray());
     }
-    WithdrawalsNow ballot = once.takeBallot(who.name(), keys, order);
+    WithdrawalsNow ballot = once.takeBallot(who.name(), people, order);
     spread(ballot, "most sites must be up to keep a withdrawal; repeat this once they are");
     once.changeWithdrawals(who.name(), keys, order, ballot);
     if (reached == null) {

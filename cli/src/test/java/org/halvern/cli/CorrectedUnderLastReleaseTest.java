@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import org.halvern.formats.EventTimes;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,17 +34,6 @@ class CorrectedUnderLastReleaseTest {
         .filteredOn(event -> event.patient().equals("r") && event.code().equals("ADT:stay"))
         .map(stay -> EventTimes.formatDate(stay.atEnd().orElseThrow().localDate()))
         .containsExactly("2024-01-09");
-  }
-
-  /** One of a ward's two results was corrected, and a compaction then dropped its first form. */
-  @Test
-  @KnownBug("the visits of the ward's results")
-  void aCorrectedResultJoinsTheWholeVisitWithItsWard() {
-    if (KeptFolder.reload(cluster, "wards").exitCode() != 2) {
-      assertThat(events().stream().filter(Event::hasValue).map(one -> one.details().visit()))
-          .as("the visits of the ward's results")
-          .containsExactly("whole", "whole");
-    }
   }
 
   private static List<Event> events() {

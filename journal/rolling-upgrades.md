@@ -60,3 +60,11 @@ The sketch kept the switch in memory. A group that restarted with one node down 
 | The format number of the group's own entries and checkpoints | Chosen. It travels with catch-up and backups, needs no new field, and makes 0.4.0 refuse the whole history. |
 
 A group that only 0.5.0 founds has switched from the start, even if one of its nodes has never run.
+
+The experiment now upgrades from the real 0.4.0, and its patch is gone. A model that had not written the code ran it against `7c4951c4`.
+
+| Seed | Faults besides the upgrade | Acknowledged writes | Exact answers | Incomplete | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0 | 1,136 | 826 | 0 | 0 |
+| 1 | 41 | 3,626 | 1,952 | 228 | 0 |
+| 2, with withdrawals | 0 | 1,297 | 920 | 0 | 0 |

@@ -82,6 +82,8 @@ class Cluster:
     def request_in_turn(self, node: str, method: str, path: str, body: Json | None, timeout: float = 15) -> Reply:
         """An admin's act. A node of release 0.4.0 gives no turns, and needs none."""
         given = self.request(node, "POST", "/v1/admin/turns", timeout=timeout)
+        if given.status in (NO_ANSWER, 503):
+            return Reply(NOT_SENT, failure="it got no turn")
         if given.status not in (200, 404):
             return given
         return self.request(node, method, path, body, timeout, turn=given.json().get("turn"))

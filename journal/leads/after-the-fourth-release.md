@@ -1,0 +1,39 @@
+# Leads from testing 0.4.0 and its fixes
+
+Models that had not written the code left these. None has a test. Those marked *seen* showed once, and the rest come from reading.
+
+## Loading
+
+- The first FHIR delta after the upgrade stops if any kept Condition has no onset, which may be most real sources.
+- The stops after a restore, a retirement or a lost folder were read by a second model, but not tried by it.
+- A FHIR id may pass between two ICU transfers when both change. Pruning over a million traces of removed ids is untested.
+- *Seen:* an undated FHIR death lands after a stopped order's unused refills. An active order with only a start is no span. A panel's date does not reach its `hasMember`. A DiagnosticReport repeats its result's test on a later day.
+- *Seen:* a Synthea procedure in ICD-9 gets a diagnosis code. An ATLAS concept that the vocabulary lacks is dropped, and is not listed as unmatched.
+- `--deal --replace` from a folder with an old `cluster.yaml` may leave an added site's share.
+
+## Withdrawals
+
+- *Seen:* after an erased survivor and its old record are both deleted, a resource that is sent again is stored under the old id.
+- `SourceFolder.sweep` does not sync its deletions, so a power cut may bring erased rows back.
+- Not tried: an erasure during a restore or a rebuild, or beside waiting parts; over 16,384 merges.
+
+## The ledger and disks
+
+- A turn that was taken before the ledger switched stays valid, though acts from before then leave no record.
+- Only one replica holds the mark of a restore.
+- `Witnessing.hear` counts a mark as synced after a swallowed I/O error.
+- A ledger that its audit trail has filled seems to refuse `archive-audit` and `token revoke` too. A token past its daily limit may still write 2 MB to that trail with each request.
+- An audit entry that is dated in the future may block `archive-audit`. A node named `ca` may overwrite `ca.crt`.
+- A large write that trickles in may keep other large writes out.
+
+## Answers
+
+- *Seen:* 8 of 408 random queries on dates differed from an independent brute force, mostly where the order by instant and by local date disagree. Not all were traced.
+- `verify --sites --new-since` may ask every site.
+- Not tried: the new rules on dates with a site down or on old snapshots, and a blurred token's units under `newSince`.
+
+## The checks
+
+- The history checker has no late copies of an admin's acts, and excuses an unanswered act for good. It would miss a needless demand for `--lose-withdrawals`.
+- `MedsRecords.ambiguities` would let a needless stop pass, and `CodeSearchTest` takes either note on units.
+- *Seen,* at a load of 100 on 32 cores: `CodeSearchTest.aCountsTokenFindsOnlyTextThatManyPatientsHave` missed a site, and `SecurityTest.aSiteRestartedWithoutTheLedger…` got the refusal of a node that is cut off.

@@ -354,8 +354,14 @@ final class CorrectionJudge {
     retractedBefore.put(id, retraction.id());
   }
 
-  void noteResource(String resource) {
-    resources.add(resource);
+  /** Under an earlier source's name it may be another server's, so the patient must match too. */
+  void noteResource(String resource, Event first, boolean isUnderOwnName) {
+    resources.add(isUnderOwnName ? resource : resource + " " + Original.patientOf(first));
+  }
+
+  private boolean hasResourceOf(Original row) {
+    String resource = StoredIds.resourceOf(row.id());
+    return resources.contains(resource) || resources.contains(resource + " " + row.patient());
   }
 
   long heapBytes() {
@@ -443,7 +449,7 @@ final class CorrectionJudge {
     if (!correction.deleted()
         && !row.fields().isEmpty()
         && !row.table().equals("Patient")
-        && resources.contains(StoredIds.resourceOf(row.id()))) {
+        && hasResourceOf(row)) {
       request.stop(
           ("at site %s, the event %s (%s) was corrected by id, and its %s no longer gives that"
                   + " code. Retract it, load again, and correct the new events if need be; or give"

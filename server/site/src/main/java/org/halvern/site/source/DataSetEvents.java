@@ -168,7 +168,9 @@ final class DataSetEvents {
     List<Event> live = stored.stream().filter(row -> !row.deleted()).toList();
     for (StoredIds naming : corrections.namings()) {
       String resource = naming.of(sent.getFirst().id()).resource();
-      shared.judge().noteResource(resource);
+      shared
+          .judge()
+          .noteResource(resource, sent.getFirst(), naming.equals(corrections.namings().getFirst()));
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       matcher.passOverMoved(moved.taken());
       matcher.passOverErasedOfOthers(request).forEach(corrections::noteMet);

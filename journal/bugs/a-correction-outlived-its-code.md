@@ -13,3 +13,4 @@
 **Cost.** Two more stops, both at corrected rows. A Patient's own events are excepted, and so is a correction of 0.4.0 until a load has met its row.
 
 **Test.** `CorrectionsHoldTest.aCorrectedStayStopsItsEncountersOtherClassOnce`, and the two after it.
+- **What failed.** The new stop also fired under `--instead-of`, for another server's resource with the same id and another patient. `FhirRefreshTest.norDoesThatOfAServerWhosePlaceIsTaken` caught it. Under an earlier source's name, the patient must now match too.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The operator's tools beside huge entries, stopped commands and disks that take no file. */
+/** The operator's tools beside odd input, stopped commands and disks that take no file. */
 class OperatorsMishapsTest {
   @RegisterExtension
   static final TestCluster CLUSTER =
@@ -96,6 +96,27 @@ class OperatorsMishapsTest {
       Files.delete(obstacle);
       CLUSTER.run("up").succeeded();
     }
+  }
+
+  /** Release 0.2.0 stored such a pseudonym, and answers still list it. */
+  @Test
+  @KnownBug("but was: 400")
+  void aPseudonymThatIsOnlyANoBreakSpaceCanBeWithdrawn() {
+    String body = "{\"patients\": [\"\u00a0\"]}";
+
+    var reply = CLUSTER.ask("ledger-1", "POST", "/v1/admin/withdrawals", body);
+
+    assertThat(reply.statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  @KnownBug("what the load says")
+  void aLastRowWithNoLineBreakGetsARemark() throws Exception {
+    Path cut = CLUSTER.file("cut.csv", "patient,code,time,value\np1,ALT,2024-01-01,18");
+
+    Run load = CLUSTER.run("load", "--site=a", cut).succeeded();
+
+    assertThat(load.out() + load.err()).as("what the load says").contains("line break");
   }
 
   private static Path dataDirOf(String node) {

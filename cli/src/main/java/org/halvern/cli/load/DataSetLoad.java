@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.SiteSource;
@@ -169,7 +171,8 @@ record DataSetLoad(
           options.terms(
               seed,
               new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()),
-              isErased);
+              isErased,
+              mergedRecordsAt(shares, data));
       var intake = new Intake(sinks, terms, rows, progress);
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {
@@ -186,6 +189,15 @@ record DataSetLoad(
       }
       return intake;
     }
+  }
+
+  /** Every site must hear that such a record is parted, though only one is dealt its events. */
+  private static Set<String> mergedRecordsAt(List<SiteShare> shares, DataSet data) {
+    return SourceOptions.kindOf(data) != LoadOrder.Kind.RESOURCES
+        ? Set.of()
+        : shares.stream()
+            .flatMap(share -> share.source().mergedRecordsAtSite().stream())
+            .collect(Collectors.toSet());
   }
 
   private LoadOrder orderFor(DataSet data, Intake intake, PatientIds choice, KeptSource kept) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
@@ -85,7 +86,11 @@ final class SourceOptions {
     return replace || insteadOf != null;
   }
 
-  Terms terms(int seed, KnownCorrections corrections, Predicate<String> isErased) {
+  Terms terms(
+      int seed,
+      KnownCorrections corrections,
+      Predicate<String> isErased,
+      Set<String> mergedRecords) {
     boolean replacesLegacy = SourceNames.LEGACY.equals(insteadOf);
     return new Terms(
         seed,
@@ -94,7 +99,8 @@ final class SourceOptions {
         replacesLegacy || !corrections.isEmpty(),
         replacesLegacy,
         corrections,
-        isErased);
+        isErased,
+        mergedRecords);
   }
 
   Mode mode() {

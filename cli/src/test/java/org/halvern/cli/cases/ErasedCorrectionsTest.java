@@ -11,9 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an erasure leaves of a correction outranks a resource only while that keeps its patient. */
 final class ErasedCorrectionsTest {
@@ -47,25 +48,44 @@ final class ErasedCorrectionsTest {
     }
   }
 
-  @Test
-  @KnownBug("the result of the person who was parted")
-  void aCorrectedResultReturnsWhenItsRecordIsPartedFromAnErasedOne(@TempDir Path folder)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectedResultReturnsWhenItsRecordIsPartedFromAnErasedOne(
+      boolean isErasedFirst, @TempDir Path folder) throws IOException {
     try (var sites = new Hospitals(folder)) {
       String result = potassium("r", 1, "old", 61);
       load(sites, patient("old", 1, ""), result);
       Event wrong = sites.only("old", POTASSIUM);
       sites.write("a", corrected(wrong, wrong.time(), 6.1));
-      load(sites, patient("old", 2, mergedInto("gone")), patient("gone", 1, ""));
-      sites.run("withdraw", "--erase", "gone").succeeded();
+      Path merge = export(sites, patient("old", 2, mergedInto("gone")), patient("gone", 1, ""));
+      if (isErasedFirst) {
+        sites.run("withdraw", "--erase", "gone").succeeded();
+        sites.load(merge, "--yes").succeeded();
+      } else {
+        sites.load(merge).succeeded();
+        sites.run("withdraw", "--erase", "gone").succeeded();
+      }
+      assertThat(sites.with(POTASSIUM)).isEmpty();
 
-      load(sites, patient("old", 3, ""), result);
+      Path parting = export(sites, patient("old", 3, ""), result);
+      var stopped = sites.load(parting);
+      assertThat(stopped.exitCode()).isEqualTo(2);
+      assertThat(stopped.err()).contains(wrong.id(), "correct it anew");
+      sites.load(parting, "--yes").succeeded();
+      sites.load(parting).succeeded();
+      assertThat(sites.with(POTASSIUM)).containsExactly("old 61.0");
 
-      assertThat(sites.with(POTASSIUM)).as("the result of the person who was parted").hasSize(1);
+      sites.write("a", corrected(sites.only("old", POTASSIUM), wrong.time(), 6.1));
+      sites.load(parting).succeeded();
+      assertThat(sites.with(POTASSIUM)).containsExactly("old 6.1");
     }
   }
 
+  private static Path export(Hospitals sites, String... resources) throws IOException {
+    return sites.folder("all.ndjson", Fhir.lines(List.of(resources)));
+  }
+
   private static void load(Hospitals sites, String... resources) throws IOException {
-    sites.load(sites.folder("all.ndjson", Fhir.lines(List.of(resources)))).succeeded();
+    sites.load(export(sites, resources)).succeeded();
   }
 }

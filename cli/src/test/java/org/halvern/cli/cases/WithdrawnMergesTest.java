@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A withdrawal is of a person, whose records a FHIR server may merge before or after it. */
@@ -206,7 +207,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("the person who was parted")
   void aDealtMergeIsPartedEverywhereUnderANewSourceName() throws IOException {
     run("load", "--deal", "--source", source, mergedRecords());
     run("load", "--deal", "--source", source + "b", "--instead-of", source, twoRecords());
@@ -226,7 +226,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("left in the unloaded source")
   void anErasureReachesAMergedRecordInASourceOfAnotherName() throws IOException {
     load(twoRecords()).succeeded();
     String before = snapshot();
@@ -281,9 +280,10 @@ final class WithdrawnMergesTest {
     assertThat(meanwhile).as("shown while the site that merged it was down").isEmpty();
   }
 
-  @Test
-  @KnownBug("the other claimant's events")
-  void anErasureDoesNotChangeWhichOfTwoClaimsCounts() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"first, second", "second, first"})
+  void anErasureDoesNotChangeWhichOfTwoClaimsCounts(String erased, String other)
+      throws IOException {
     String claim = Fhir.replacing(id("old"));
     Path export =
         export(
@@ -291,10 +291,15 @@ final class WithdrawnMergesTest {
             Fhir.patient(id("second"), 1, claim),
             result("r", "old"));
     load(export).succeeded();
-    run("withdraw", "--erase", id("second"));
-    requireStop(load(export), "erase " + id("old"));
-    load(export, "--yes").succeeded();
-    assertThat(members()).as("the other claimant's events").containsExactly("first");
+    List<String> before = members();
+    assertThat(before).singleElement().isIn(erased, other);
+    run("withdraw", "--erase", id(erased));
+
+    load(export).succeeded();
+
+    assertThat(members())
+        .as("the other claimant's events")
+        .isEqualTo(before.stream().filter(other::equals).toList());
   }
 
   private String id(String record) {

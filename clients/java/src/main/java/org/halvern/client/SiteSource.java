@@ -63,6 +63,20 @@ public record SiteSource(HalvernClient client, String site, String name) {
     return ClientJson.strings(client.callSite(site, "GET", "/v1/sources", null).path("sources"));
   }
 
+  /** The digests of the FHIR records that the site has as merged away. */
+  public List<String> mergedRecordsAtSite() {
+    try {
+      return ClientJson.strings(
+          client.callSite(site, "GET", path() + "?merged", null).path("merged"));
+    } catch (Refusal refusal) {
+      if (refusal.kind() != Refusal.Kind.BAD_INPUT) {
+        throw refusal;
+      }
+      // Release 0.4 keeps no merges, and refuses the parameter.
+      return List.of();
+    }
+  }
+
   public State state() {
     return ClientJson.MAPPER.convertValue(
         client.callSite(site, "GET", path() + "?kept", null), State.class);

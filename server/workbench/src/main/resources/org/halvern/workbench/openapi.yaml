@@ -425,6 +425,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: kept, in: query, schema: {type: string}, description: "Adds the last three fields, which `halvern load` needs."}
         - {name: steps, in: query, schema: {type: integer}, description: "The `change` of a running load. Adds `steps`."}
+        - {name: merged, in: query, schema: {type: string}, description: "Adds `merged`."}
       responses:
         "200":
           description: The generation is 0 if no load has named the source.
@@ -437,6 +438,7 @@ paths:
                   generation: {type: integer}
                   ids: {enum: [UNSAID, NETWORK, LOCAL]}
                   siteHasCorrections: {type: boolean}
+                  merged: {type: array, items: {type: string}, description: Hashes of the FHIR records that the site has as merged away.}
                   steps: {type: integer, description: "The events of that load that this replica has read, plus those that it has stored."}
                   holdsRows: {type: boolean, description: "Whether it was loaded, and not unloaded since."}
                   change: {type: integer, description: "Names the rows that the command kept for its last load; 0 if it kept none."}

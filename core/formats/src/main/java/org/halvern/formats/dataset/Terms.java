@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import java.util.Set;
 import java.util.function.Predicate;
 import org.halvern.formats.source.LoadOrder.Mode;
 
@@ -13,6 +14,7 @@ import org.halvern.formats.source.LoadOrder.Mode;
  *     0.1
  * @param replacesLegacy whether it takes the place of what that release stored
  * @param isErased by the data set's own id of a patient. The kept rows must be purged of just these
+ * @param mergedRecords the digests of the FHIR records that some site has as merged away
  */
 public record Terms(
     int seed,
@@ -21,14 +23,15 @@ public record Terms(
     boolean mayMeetFormerIds,
     boolean replacesLegacy,
     KnownCorrections corrections,
-    Predicate<String> isErased) {
+    Predicate<String> isErased,
+    Set<String> mergedRecords) {
   public static final Predicate<String> NOBODY = _ -> false;
 
   public static final Terms USUAL = new Terms(1, Mode.UNSAID, "", true);
 
   /** For sites of which nothing is known. */
   public Terms(int seed, Mode mode, String server, boolean mayMeetFormerIds) {
-    this(seed, mode, server, mayMeetFormerIds, false, KnownCorrections.NONE, NOBODY);
+    this(seed, mode, server, mayMeetFormerIds, false, KnownCorrections.NONE, NOBODY, Set.of());
   }
 
   /** Whether a site may know a row by the id that release 0.2 or 0.3 gave it. */

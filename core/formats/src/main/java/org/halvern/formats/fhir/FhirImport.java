@@ -2,6 +2,7 @@ package org.halvern.formats.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Entry;
@@ -19,6 +21,7 @@ import org.halvern.formats.dataset.RowCounts;
 import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.fhir.KeptResources.Staged;
 import org.halvern.formats.fhir.Resources.Converted;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.table.Mended;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,10 @@ public final class FhirImport {
   private final List<RowCounts> tallies;
   private final boolean mayLackStays;
   private final Lacks lacks = new Lacks();
+
+  /** The Patient records of this load that some site has as merged away. */
+  private final Set<String> mergedAtSites = new HashSet<>();
+
   private boolean hasSubset;
 
   private FhirImport(
@@ -181,11 +188,18 @@ public final class FhirImport {
             references.learn(resource);
           } else {
             patients.learn(resource);
+            noteIfMergedAtSites(Elements.id(resource));
             hasLinks.compareAndSet(false, resource.has("link"));
           }
         });
     if (hasLinks.get()) {
       readEach(Set.of("Patient"), patients::learnLinks);
+    }
+  }
+
+  private void noteIfMergedAtSites(String id) {
+    if (intake.terms().mergedRecords().contains(Records.digest(EventFields.normal(id)))) {
+      mergedAtSites.add(id);
     }
   }
 
@@ -360,7 +374,7 @@ public final class FhirImport {
 
   private void declare() {
     var declared = intake.declared();
-    patients.declareMerges(declared, kept.mayHaveOtherMerges());
+    patients.declareMerges(declared, Sets.union(kept.mayHaveOtherMerges(), mergedAtSites));
     long parted = patients.countPartedFromErased();
     if (parted > 0) {
       intake.warn(

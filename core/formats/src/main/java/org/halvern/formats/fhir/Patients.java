@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.source.StandIn;
 import org.halvern.formats.table.CellText;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,13 @@ final class Patients {
   /** Which of two counts must not depend on the order in which they are read. */
   private static final BinaryOperator<String> FIRST =
       BinaryOperator.minBy(Comparator.naturalOrder());
+
+  /**
+   * Nor may an erasure change whose claim to replace a record counts, and that leaves only a
+   * digest.
+   */
+  private static final BinaryOperator<String> FIRST_CLAIM =
+      BinaryOperator.minBy(Comparator.comparing(id -> Records.digest(EventFields.normal(id))));
 
   /** What else R4 allows as a subject. */
   static final List<String> OTHER_SUBJECTS = List.of("Group", "Device", "Location");
@@ -103,7 +112,7 @@ final class Patients {
     String id = Elements.id(patient);
     // Under any other type both records stay in use, and other sites may know either pseudonym.
     linked(patient, "replaced-by").forEach(other -> successors.put(id, other));
-    linked(patient, "replaces").forEach(other -> claimants.merge(other, id, FIRST));
+    linked(patient, "replaces").forEach(other -> claimants.merge(other, id, FIRST_CLAIM));
   }
 
   static boolean isMerge(JsonNode link) {

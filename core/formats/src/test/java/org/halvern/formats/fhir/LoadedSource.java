@@ -79,7 +79,7 @@ final class LoadedSource {
       if (mode == Mode.REPLACE) {
         rows.sendAll();
       }
-      var terms = new Terms(1, mode, "", false, false, KnownCorrections.NONE, isErased);
+      var terms = new Terms(1, mode, "", false, false, KnownCorrections.NONE, isErased, Set.of());
       var intake = new Intake(List.of(List.of(site)), terms, rows, () -> {});
       DataSet.inFolder(export, null).read(notation, intake);
       assertThat(sent).allMatch(event -> rows.sendsAll() || listed.contains(event.patient()));

@@ -70,7 +70,8 @@ final class LoadRoutes {
     Permission needed = Permission.write(site);
     node.http().post("/v1/loads?source&generation&change", needed, (request, _) -> load(request));
     node.http().get("/v1/sources", needed, (request, _) -> list(request));
-    node.http().get("/v1/sources/{name}?kept&steps", needed, (request, _) -> describe(request));
+    node.http()
+        .get("/v1/sources/{name}?kept&steps&merged", needed, (request, _) -> describe(request));
     node.http()
         .get(
             "/v1/sources/{name}/corrections?insteadOf&resources",
@@ -149,6 +150,9 @@ final class LoadRoutes {
           .put("holdsRows", Sources.holdsRows(source))
           .put("change", source.getKeptChange())
           .put("unkeptTables", source.getUnkeptTablesList());
+    }
+    if (request.queryParam("merged") != null) {
+      state.put("merged", loader.mergedRecords());
     }
     Json.send(request, 200, state.buildOrThrow());
   }

@@ -162,15 +162,43 @@ final class CorrectedResource {
   /**
    * An erasure must not cost another patient an event that the server has since filed under them.
    * Returns the ids of the corrections that it passes over.
+   *
+   * @param stored the resource's live events; if one has the erased code, the user has answered
    */
-  List<String> passOverErasedOfOthers(LoadRequest request) {
+  List<String> passOverErasedOfOthers(LoadRequest request, List<Event> stored) {
     List<Slot> ofOthers =
         slots.stream()
             .filter(slot -> slot.correction.isErased())
-            .filter(slot -> slot.original != null && !keepsPatientOf(slot.original, request))
+            .filter(
+                slot ->
+                    slot.original != null
+                        && (!keepsPatientOf(slot.original, request)
+                            || wasParted(slot.original, request)))
             .toList();
+    for (Slot slot : ofOthers) {
+      Original original = Objects.requireNonNull(slot.original);
+      if (wasParted(original, request)
+          && stored.stream().noneMatch(row -> Original.hadCode(row, original.code()))
+          && slots.stream()
+              .noneMatch(anew -> !anew.correction.isErased() && original.code().equals(anew.code()))
+          && events.stream().anyMatch(event -> Original.hadCode(event, original.code()))) {
+        request.stop(
+            ("at site %s, the correction of the event %s went with an erasure while its record"
+                    + " was merged into another. The two are parted now. Give --yes to save the event as the"
+                    + " export has it, and correct it anew")
+                .formatted(request.site(), slot.correction.id()));
+      }
+    }
     slots.removeAll(ofOthers);
     return ofOthers.stream().map(slot -> slot.correction.id()).toList();
+  }
+
+  /** Whether the source gave the corrected event to another patient, by a merge that is undone. */
+  private boolean wasParted(Original known, LoadRequest request) {
+    Event event = events.getFirst();
+    return Records.of(event).isEmpty()
+        && known.record().equals(Records.digest(event.patient()))
+        && !known.isOf(request.patient(event.patient()));
   }
 
   /** Whether the resource is of the person whom the source gave the corrected event to. */

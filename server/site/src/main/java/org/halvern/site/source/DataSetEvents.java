@@ -173,7 +173,7 @@ final class DataSetEvents {
           .noteResource(resource, sent.getFirst(), naming.equals(corrections.namings().getFirst()));
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       matcher.passOverMoved(moved.taken());
-      matcher.passOverErasedOfOthers(request).forEach(corrections::noteMet);
+      matcher.passOverErasedOfOthers(request, live).forEach(corrections::noteMet);
       Optional<String> rival = corrections.rival(naming);
       if (rival.isPresent()) {
         matcher.requireNoTwin(request, rival.get(), stored.isEmpty());

@@ -95,7 +95,11 @@ public final class LoadedMerges {
               .addFormerSources(same.get().getSource())
               .build());
     } else if (same.isEmpty() && !record.equals(survivor)) {
-      made.add(merge.toBuilder().addAllFormerSources(request.lineage().formerNames()).build());
+      made.add(
+          merge.toBuilder()
+              .addAllFormerSources(request.lineage().formerNames())
+              .addAllFormerSources(request.lineage().presumedNames())
+              .build());
       names.put(merge.getRecordKey(), request.patient(record));
       names.put(merge.getSurvivorKey(), request.patient(survivor));
       String onTheWay = request.order().successors().getOrDefault(record, record);

@@ -102,7 +102,7 @@ final class MergedCorrections {
         if (record != null && !corrections.wasMet(id) && (row.isKnown || seemsOwn(id, finder))) {
           String successor = request.successorOf(request.patient(record));
           if (successor != null && StandIn.isOne(request.idOf(successor))) {
-            erase(row);
+            erase(row, record, successor);
             continue;
           }
           Original filed = row.original.ofRecord(successor == null ? "" : Records.digest(record));
@@ -117,9 +117,13 @@ final class MergedCorrections {
   }
 
   /** Its event is now an erased patient's, unless the correction has changed the patient. */
-  private void erase(Corrected row) {
+  private void erase(Corrected row, String record, String successor) {
     if (row.original.patient().equals(Original.patientOf(row.correction))) {
-      corrections.revise(row.correction, event -> Event.retraction(event.id(), event.revision()));
+      corrections.revise(row.correction, event -> event.erased().orElse(event));
+      corrections.note(
+          row.original
+              .ofRecord(Records.digest(record))
+              .ofPatientOf(row.correction.withPatient(successor)));
     }
   }
 

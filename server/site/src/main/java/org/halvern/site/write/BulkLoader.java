@@ -35,6 +35,7 @@ import org.halvern.replication.Witness;
 import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
+import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
@@ -257,6 +258,14 @@ public final class BulkLoader {
             order,
             /* seemsRepeated= */ false);
     return load(request, change, admitted(site, sent), extent);
+  }
+
+  /** The digests of the records that are merged away. */
+  public List<String> mergedRecords() {
+    return state.contents().sources().merges().all().stream()
+        .map(Merge::getRecord)
+        .distinct()
+        .toList();
   }
 
   private LoadOutcome load(

@@ -3,5 +3,5 @@
 - **Found by** a model using the page as a researcher.
 - **How it showed.** The dialog takes their keystrokes.
 - **Cause.** The issuer still renews the token, and each refusal of it opens the dialog.
-- **State.** Open. Worse bugs came first, and no fix has been tried.
-- **Test.** `SignInTest.aBarredPersonsPageOpensNoDialog`. It is marked as expected to fail.
+- **Fix.** A token that a renewal brought, and that the gateway refuses, is treated as any token that has stopped working: the label says so, and no dialog opens. No cost.
+- **Test.** `SignInTest.aBarredPersonsPageOpensNoDialog`.

@@ -3,5 +3,5 @@
 - **Found by** a model using the page as a researcher.
 - **How it showed.** A mistyped list of sites gets an example in JSON. Others name `timeoutMs` or a header.
 - **Cause.** The page shows the gateway's message as it is.
-- **State.** Open. Worse bugs came first, and no fix has been tried.
-- **Test.** `WorkbenchEarlierResultsTest.aMistypedListOfSitesGetsAdviceThatFitsThePage`. It is marked as expected to fail.
+- **Fix.** The message on sites has no JSON in it now. The page rewords the other two in `Refusal`, since programs need the field's and the header's names. That goes by their text, so a reworded message would pass through again, and only the first has a test. No cost.
+- **Test.** `WorkbenchEarlierResultsTest.aMistypedListOfSitesGetsAdviceThatFitsThePage`.

@@ -3,5 +3,5 @@
 - **Found by** a model using the page as a researcher.
 - **How it showed.** With the page's gateway stopped, queries move on but the renewal fails.
 - **Cause.** `sign-in.js` has a `call` of its own, without the failover.
-- **State.** Open. Worse bugs came first, and no fix has been tried.
-- **Test.** `SignInOnTwoGatewaysTest.aRenewalMovesToAnotherGateway`. It is marked as expected to fail.
+- **Fix.** That `call` is gone, and sign-on uses the one of `api.js`. No cost.
+- **Test.** `SignInOnTwoGatewaysTest.aRenewalMovesToAnotherGateway`.

@@ -157,12 +157,13 @@ class OpenApiTest {
               .firstValue("Location")
               .orElseThrow()
               .replaceFirst(".*code=([^&]*).*", "$1");
-      call(
+      JsonNode grant = call(
           200,
           "gateway",
           "POST",
           "/v1/sign-in/tokens",
           Map.of("code", code, "verifier", trip.get("verifier"), "redirectUri", back));
+      call(200, "gateway", "POST", "/v1/sign-in/endings", Map.of("accessToken", grant.get("accessToken"), "end", true));
     }
   }
 

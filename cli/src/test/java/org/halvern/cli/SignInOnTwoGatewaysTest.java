@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -21,7 +20,6 @@ class SignInOnTwoGatewaysTest {
   @TempDir Path downloads;
 
   @Test
-  @KnownBug("the tab on the other gateway")
   void signingOutEndsATabOnAnotherGateway() throws Exception {
     try (var issuer = new TestIssuer();
         var browser = new Browser(downloads)) {
@@ -43,7 +41,6 @@ class SignInOnTwoGatewaysTest {
   }
 
   @Test
-  @KnownBug("the token after a renewal was due")
   void aRenewalMovesToAnotherGateway() throws Exception {
     try (var issuer = new TestIssuer();
         var browser = new Browser(downloads)) {

@@ -12,7 +12,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.common.ExitCode;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -211,7 +210,6 @@ class SignInTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("the exact count")
   void aRenewalNoticesALoweredRole() throws InterruptedException {
     signOut();
     TestIssuer.logIn(browser, "moved", "analysts", "");
@@ -231,7 +229,6 @@ class SignInTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("a dialog that opened by itself")
   void aBarredPersonsPageOpensNoDialog() throws InterruptedException {
     signOut();
     TestIssuer.logIn(browser, "barred", "analysts", "");

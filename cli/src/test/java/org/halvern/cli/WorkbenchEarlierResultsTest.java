@@ -2,7 +2,6 @@ package org.halvern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 
@@ -42,7 +41,6 @@ class WorkbenchEarlierResultsTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("the count beside a file of 24")
   void anExportSaysThatSomeoneHasWithdrawnSinceTheCount() {
     browser.run(BLEEDS);
     browser.sees(".count", "25");
@@ -56,7 +54,6 @@ class WorkbenchEarlierResultsTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("the text that was never run")
   void replacingARevokedTokenKeepsTheTypedQuery() {
     browser.openInANewTab(page, newToken("old", "members"));
     browser.write(BLEEDS + " -- my draft");
@@ -69,7 +66,6 @@ class WorkbenchEarlierResultsTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("the headline's right edge")
   void aLongLabelLeavesACurvesHeadlineWhole() {
     browser.run(
         "BY DAY; \"RXNORM:1\" LASTING UNTIL 90 DAYS AFTER IT; REPORT TIME TO \"SNOMED:2\" CALLED \"%s\";"
@@ -83,7 +79,6 @@ class WorkbenchEarlierResultsTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("advice for a program")
   void aMistypedListOfSitesGetsAdviceThatFitsThePage() {
     browser.all("#only-sites").getFirst().sendKeys("a;b");
     browser.run(BLEEDS);

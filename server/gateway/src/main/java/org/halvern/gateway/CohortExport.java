@@ -82,6 +82,7 @@ record CohortExport(QueryBody query, CohortTable table) {
           _ -> {});
     }
     http.header("Content-Disposition", "attachment; filename=\"cohort.zip\"");
+    http.header("Halvern-Count", Long.toString(new Tallies(answer).cohort().count()));
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     StreamedReply.send(http, "application/zip", out -> write(out, answer, exporter, now, pieces));
   }

@@ -42,7 +42,7 @@ record SiteChoice(ImmutableSet<String> names, boolean bySite) {
             .allMatch(name -> name.isTextual() && Names.isValid(name.textValue()))) {
       throw QueryBody.bad(
           "sites",
-          "must list the names of one or more sites, such as [\"north\", \"south\"]; leave it out for all");
+          "must list the names of one or more sites, each by itself, such as north and south; leave it out for all");
     }
     return ImmutableSet.copyOf(list.valueStream().map(JsonNode::textValue).toList());
   }

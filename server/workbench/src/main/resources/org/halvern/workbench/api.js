@@ -17,6 +17,12 @@ const UNHURRIED_MILLIS = 8000;
 const USUAL_LIMIT_MILLIS = 9000;
 const GRACE_MILLIS = 6000;
 
+/** What the gateway advises a program to do, and how that is done on this page. */
+const ADVICE = [
+  ['raise "timeoutMs"', "choose a longer time limit"],
+  ['send a token in the header "Authorization: Bearer TOKEN"', "enter a token that works first"],
+];
+
 /** An error body of the API, or status 0 if the gateway could not be reached. */
 export class Refusal extends Error {
   /**
@@ -24,7 +30,8 @@ export class Refusal extends Error {
    * @param {{error: string, code?: string, retry?: string, retryAfterMs?: number, line?: number, column?: number}} body
    */
   constructor(status, { error, code, retry, retryAfterMs, line, column }) {
-    super(error.charAt(0).toUpperCase() + error.slice(1));
+    const text = ADVICE.reduce((said, [given, fitting]) => said.replace(given, fitting), error);
+    super(text.charAt(0).toUpperCase() + text.slice(1));
     this.status = status;
     this.retry = retry;
     /** Only if the network is too busy for it now. */
@@ -127,7 +134,7 @@ async function callOnce(url, { body, signal, secret, key }, isStuck) {
   const watched = new Response(response.body?.pipeThrough(watch), { headers: response.headers });
   const isZip = response.headers.get("Content-Type") === "application/zip";
   const reply = await (isZip ? watched.blob() : watched.json()).finally(() => clearTimeout(timer));
-  if (isZip) return reply;
+  if (isZip) return { zip: reply, count: response.headers.get("Halvern-Count") };
   if (response.ok || reply.status === "incomplete") return reply;
   const refusal = new Refusal(response.status, reply);
   if (refusal.status === 401 && secret && secret === token.get()) token.onRejected(refusal);
@@ -201,10 +208,11 @@ export function randomId() {
  * @param {Question & {breakdown: boolean}} question
  * @param {"csv" | "omop"} format
  * @param {number} timeoutMs
+ * @returns {Promise<{zip: Blob, count: string | null}>} a gateway of release 0.4 gives no count
  */
 export async function exportCohort(question, format, timeoutMs) {
   const reply = await call("/v1/cohorts", { body: { ...question, format, timeoutMs } });
-  if (reply instanceof Blob) return reply;
+  if (reply.zip) return reply;
   throw new Refusal(503, { error: `no answer from ${reply.missingSites.join(", ")}` });
 }
 

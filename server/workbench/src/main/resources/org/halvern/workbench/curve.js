@@ -7,7 +7,10 @@ import { figure, shown } from "./dom.js";
 const [WIDTH, HEIGHT] = [600, 340];
 const [LEFT, RIGHT, TOP, BOTTOM] = [90, 560, 36, 256];
 const MOST_TICKS = 6;
-const LONGEST_TITLE = 50;
+const FONT_SIZE = 13;
+
+/** A saved picture may be shown in a wider font. */
+const WIDEST_HEADLINE = 0.85 * WIDTH;
 
 /**
  * @param {string} name
@@ -36,7 +39,6 @@ export function drawCurve(name, days) {
     .map(({ day, survival }) => `H${x(day).toFixed(1)}V${y(survival).toFixed(1)}`);
   const line = { d: `M${LEFT} ${TOP}${steps.join("")}`, fill: "none", stroke: "#1f968a" };
   const ending = `${figure(100 * last.survival, 2)}% after day ${shown(last.day)}`;
-  const title = name.length > LONGEST_TITLE ? `${name.slice(0, LONGEST_TITLE)}…` : name;
   return shape(
     "svg",
     {
@@ -44,16 +46,33 @@ export function drawCurve(name, days) {
       role: "img",
       "aria-label": `Free of ${name}: ${ending}`,
       "font-family": "sans-serif",
-      "font-size": 13,
+      "font-size": FONT_SIZE,
       fill: "currentColor",
     },
-    label(`Free of ${title}: ${ending}`, 4, 16, "start"),
+    label(headline(name, ending), 4, 16, "start"),
     ...grid,
     ...ticks,
     label("Days since entry", (LEFT + RIGHT) / 2, BOTTOM + 42),
     label("At risk", 4, HEIGHT - 14, "start"),
     shape("path", { ...line, "stroke-width": 2 }),
   );
+}
+
+/**
+ * Shortens the name until the figure after it fits the picture.
+ * @param {string} name
+ * @param {string} ending
+ */
+function headline(name, ending) {
+  const ruler = new OffscreenCanvas(1, 1).getContext("2d");
+  const letters = [...new Intl.Segmenter().segment(name)].map(({ segment }) => segment);
+  let text = `Free of ${name}: ${ending}`;
+  if (!ruler) return text;
+  ruler.font = `${FONT_SIZE}px sans-serif`;
+  while (ruler.measureText(text).width > WIDEST_HEADLINE && letters.pop()) {
+    text = `Free of ${letters.join("")}…: ${ending}`;
+  }
+  return text;
 }
 
 /**

@@ -12,6 +12,10 @@ const others = listed?.includes(location.origin) ? listed : [];
 /** The page's own has no address. One that has failed is asked last from then on. */
 let gateways = ["", ...others.filter((origin) => origin !== location.origin)];
 
+export function allGateways() {
+  return gateways;
+}
+
 /**
  * Tries each gateway once. A refusal uses up the request's time, and a failure without a word does not.
  * @template T

@@ -45,7 +45,7 @@ export class History {
   }
 
   /**
-   * A question that is listed keeps its place, and its count: that holds for its snapshot for good.
+   * A question that is listed keeps its place, and its count unless a withdrawal has changed that.
    * @param {Question} question
    * @param {Answer} answer
    */

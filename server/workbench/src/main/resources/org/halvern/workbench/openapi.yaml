@@ -82,6 +82,7 @@ paths:
       responses:
         "200":
           description: The table cohort.csv, and the record cohort.json of how it was made.
+          headers: {Halvern-Count: {description: How many patients the table has., schema: {type: integer}}}
           content: {application/zip: {}}
         "503": {$ref: "#/components/responses/IncompleteOrUnavailable"}
         default: {$ref: "#/components/responses/Error"}
@@ -1146,6 +1147,29 @@ paths:
                   refreshToken: {type: string}
                   shownName: {type: string}
                   signOutUrl: {type: string, description: Where a browser ends the issuer's own session.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in/endings:
+    post:
+      operationId: lastSignOut
+      summary: Lets a page learn that its person has signed out in a tab of another gateway.
+      tags: [gateway]
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accessToken]
+              properties:
+                accessToken: {type: string}
+                end: {type: boolean, default: false, description: Tells this gateway of a sign-out.}
+      responses:
+        "200":
+          description: Text that changes with each sign-out of the token's session, and is empty if none is known.
+          content:
+            application/json:
+              schema: {type: object, required: [last], properties: {last: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/token:
     get:

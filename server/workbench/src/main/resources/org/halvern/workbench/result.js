@@ -17,6 +17,7 @@ import { siteChoice } from "./site-choice.js";
  * @property {HTMLElement} [actions] those that the same count already has, perhaps with an export under way
  * @property {() => number} timeoutMs
  * @property {(question: Question) => void} run
+ * @property {(actions: HTMLElement) => void} countAgain on the same snapshot, keeping those actions
  */
 
 const MOST_CODES_SHOWN = 50;
@@ -287,7 +288,8 @@ function onNewest({ question, run }) {
  * @param {Complete} answer
  * @param {Setting} setting
  */
-function actions(answer, { question, mayExport, timeoutMs }) {
+function actions(answer, { question, mayExport, timeoutMs, countAgain }) {
+  let { count } = answer;
   const remark = element("p", "hint remark", !mayExport && "This token may count, but not export.");
   const remarks = element("div", "", remark);
 
@@ -301,20 +303,26 @@ function actions(answer, { question, mayExport, timeoutMs }) {
       control.ariaDisabled = "true";
       outcome.replaceChildren("Exporting…");
       remarks.append(outcome);
+      const before = count;
       try {
         const asked = digest(question.query + (question.sites ?? "") + (question.newSince ?? ""));
         const name = `cohort-${format}-${question.snapshot}-${asked}.zip`;
         const breakdown = byId("with-breakdown", HTMLInputElement).checked;
-        save(await exportCohort({ ...question, breakdown }, format, timeoutMs()), name);
+        const exported = await exportCohort({ ...question, breakdown }, format, timeoutMs());
+        save(exported.zip, name);
+        count = Number(exported.count ?? count);
         outcome.replaceChildren(`Saved ${name}: the table, and the record of how it was made.`);
+        if (count !== before) outcome.append(` Withdrawals have changed it from ${shown(before)}.`);
       } catch (thrown) {
         const why = asRefusal(thrown).message.replace(/\.$/, "");
         outcome.replaceChildren(element("span", "notice bad", `Nothing was exported. ${why}.`));
       }
       control.ariaDisabled = null;
       if (!outcome.isConnected && token.get()) {
-        outcome.prepend(`Of an earlier result, with ${counted(answer.count, "patient")}: `);
+        outcome.prepend(`Of an earlier result, with ${counted(count, "patient")}: `);
         byId("earlier-exports", HTMLElement).append(outcome);
+      } else if (outcome.isConnected && count !== before) {
+        countAgain(all);
       }
     });
     control.disabled = !mayExport;
@@ -335,5 +343,6 @@ function actions(answer, { question, mayExport, timeoutMs }) {
     }
   });
   const controls = [exporter("Export CSV", "csv"), exporter("Export OMOP cohort", "omop"), copy];
-  return element("div", "result-actions", element("div", "actions", ...controls), remarks);
+  const all = element("div", "result-actions", element("div", "actions", ...controls), remarks);
+  return all;
 }

@@ -43,6 +43,8 @@ export class Runner {
   #onCancel;
   /** This run's count, if that came before its whole answer. @type {Complete | undefined} */
   #count;
+  /** The exports of the result that this run counts again. @type {HTMLElement | undefined} */
+  #actions;
   #card = byId("result-card", HTMLElement);
   #cancel = byId("cancel", HTMLButtonElement);
 
@@ -78,9 +80,13 @@ export class Runner {
     byId("reports-card", HTMLElement).classList.toggle("stale", outdated);
   }
 
-  /** @param {Question} question */
-  async run(question) {
+  /**
+   * @param {Question} question
+   * @param {HTMLElement} [actions]
+   */
+  async run(question, actions) {
     this.#stop();
+    this.#actions = actions;
     this.#running = new AbortController();
     const { signal } = this.#running;
     const { query } = question;
@@ -191,7 +197,7 @@ export class Runner {
     const mayExport = session.has("members");
     const count = this.#count;
     const shown = count && this.#card.querySelector(".result-actions");
-    const actions = shown instanceof HTMLElement ? shown : undefined;
+    const actions = shown instanceof HTMLElement ? shown : this.#actions;
     const setting = {
       question,
       earlier: snapshot !== undefined,
@@ -199,6 +205,7 @@ export class Runner {
       timeoutMs,
       run,
       actions,
+      countAgain: (/** @type {HTMLElement} */ kept) => this.run(question, kept),
     };
     if (count && (answer === count || answer.status === "incomplete")) {
       const missing = answer.status === "incomplete" && answer.missingSites.join(", ");

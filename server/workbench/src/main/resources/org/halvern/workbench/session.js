@@ -4,6 +4,8 @@ import { asRefusal, identify, persist, token } from "./api.js";
 import { byId } from "./dom.js";
 import * as signIn from "./sign-in.js";
 
+/** @import { Refusal } from "./api.js" */
+
 /** Outlasts a token that stops working, so that its holder can still sign out. */
 const NAME_KEY = "halvern.holder";
 const CHECK_MILLIS = 5000;
@@ -31,7 +33,10 @@ export class Session {
   /** @param {Listener} listener */
   constructor(listener) {
     this.#listener = listener;
-    token.onRejected = (refusal) => this.#reject(refusal.message);
+    token.onRejected = (refusal) => {
+      this.#reject(refusal.message);
+      this.#renew();
+    };
     this.#label.addEventListener("click", () => this.ask());
     byId("close-token", HTMLButtonElement).addEventListener("click", () => this.#dialog.close());
     byId("sign-out", HTMLButtonElement).addEventListener("click", () => this.#signOut());
@@ -39,7 +44,8 @@ export class Session {
       event.preventDefault();
       signIn.forgetGrant();
       const takesOver = event.submitter?.id === "take-over";
-      this.#signIn(this.#input.value.trim(), (refusal) => this.#tell(refusal.message), takesOver);
+      const tell = (/** @type {Refusal} */ refusal) => this.#tell(refusal.message);
+      this.#signIn(this.#input.value.trim(), tell, tell, takesOver);
     });
     signIn.onSignOutElsewhere(() => this.#forget());
     const offer = byId("sign-in", HTMLButtonElement);
@@ -50,8 +56,9 @@ export class Session {
     );
     setInterval(async () => {
       await this.#renew();
-      // Only a rejection matters here, and every call reports that.
-      if (this.holder && !document.hidden) identify(token.get()).catch(() => {});
+      // Every call reports a rejection by itself.
+      if (this.holder && !document.hidden) this.#noticeNewRoles().catch(() => {});
+      if (await signIn.hasSignedOutAtAnotherGateway()) this.#forget();
     }, CHECK_MILLIS);
   }
 
@@ -70,19 +77,31 @@ export class Session {
     }
   }
 
-  /** @param {string} secret */
-  #check(secret) {
+  /**
+   * @param {string} secret
+   * @param {(refusal: Refusal) => void} onRefused
+   */
+  #check(secret, onRefused = ({ message }) => this.ask(message)) {
     this.#describe("Checking your token…");
-    this.#signIn(secret, ({ message }) => {
+    const onOutage = (/** @type {Refusal} */ { message }) => {
       this.#outage = message;
       this.#describe("Waiting for the cluster…", "light warn");
-    });
+    };
+    this.#signIn(secret, onOutage, onRefused);
+  }
+
+  /** A renewed token has the roles of the person's groups as they are now. */
+  async #noticeNewRoles() {
+    const { roles } = await identify(token.get());
+    if (this.holder && `${[...roles].sort()}` !== `${[...this.holder.roles].sort()}`) {
+      this.#check(token.get());
+    }
   }
 
   async #renew() {
     const secret = await signIn.renewIfDue();
     if (secret && this.holder) token.set(secret);
-    else if (secret) this.#check(secret);
+    else if (secret) this.#check(secret, ({ message }) => this.#reject(message));
   }
 
   /** @param {unknown} thrown */
@@ -114,24 +133,24 @@ export class Session {
 
   /**
    * @param {string} secret
-   * @param {(refusal: import("./api.js").Refusal) => void} onOutage
+   * @param {(refusal: Refusal) => void} onOutage
+   * @param {(refusal: Refusal) => void} onRefused
    * @param {boolean} [takesOver] whether the same person goes on with another token
    */
-  async #signIn(secret, onOutage, takesOver) {
+  async #signIn(secret, onOutage, onRefused, takesOver) {
     this.#checking.abort();
     this.#checking = new AbortController();
     const { signal } = this.#checking;
     try {
       this.holder = await persist(() => identify(secret, signal), signal, onOutage);
     } catch (thrown) {
-      if (signal.aborted) return;
-      // A token from before a reload has no dialog yet.
-      if (secret === this.#input.value.trim()) this.#tell(asRefusal(thrown).message);
-      else this.ask(asRefusal(thrown).message);
+      if (!signal.aborted) onRefused(asRefusal(thrown));
       return;
     }
     const { name } = this.holder;
     const last = lastName() ?? name;
+    // Unlike a person, a dead token never comes back for its query, which is on the screen anyway.
+    takesOver ||= !token.get() && !last.startsWith("oidc:");
     token.set(secret);
     sessionStorage.setItem(NAME_KEY, name);
     if (last !== name) return this.#leave({ name: takesOver ? name : last, takesOver });
@@ -151,7 +170,6 @@ export class Session {
     this.#rejection = why;
     this.#describe("Your token has stopped working", "light bad");
     this.#listener.rejected();
-    this.#renew();
   }
 
   #signOut() {

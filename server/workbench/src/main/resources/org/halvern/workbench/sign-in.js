@@ -1,6 +1,7 @@
 // Single sign-on: the trip to the issuer and back, and renewing the token that it gave.
 
-import { Refusal } from "./api.js";
+import { call, Refusal, token } from "./api.js";
+import { allGateways } from "./failover.js";
 
 const TRIP_KEY = "halvern.trip";
 const GRANT_KEY = "halvern.grant";
@@ -10,7 +11,9 @@ const SIGNED_OUT_KEY = "halvern.signed-out";
 
 const otherTabs = new BroadcastChannel(SIGNED_OUT_KEY);
 
-const TIMEOUT_MILLIS = 15_000;
+/** Tabs of other gateways are out of that channel's reach, so they ask their own for news. */
+const ENDING_KEY = "halvern.ending";
+const NEWS_MILLIS = 4000;
 
 /** @typedef {{refreshToken?: string, renewAt: number, shownName?: string, signOutUrl?: string}} Grant */
 
@@ -32,16 +35,8 @@ function takeArrival() {
  * @param {string} path
  * @param {Record<string, unknown>} [body]
  */
-async function call(path, body) {
-  const response = await fetch(path, {
-    method: body ? "POST" : "GET",
-    headers: { "Content-Type": "application/json" },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-  });
-  const reply = await response.json();
-  if (!response.ok) throw new Refusal(response.status, reply);
-  return reply;
+function callOpenly(path, body) {
+  return call(path, { body, secret: "" });
 }
 
 function redirectUri() {
@@ -50,12 +45,15 @@ function redirectUri() {
 
 /** @returns {Promise<boolean>} */
 export async function isOffered() {
-  return (await call("/v1/sign-in")).offered;
+  return (await callOpenly("/v1/sign-in")).offered;
 }
 
 export async function goToIssuer() {
   const askAgain = localStorage.getItem(SIGNED_OUT_KEY) !== null;
-  const { url, ...trip } = await call("/v1/sign-in", { redirectUri: redirectUri(), askAgain });
+  const { url, ...trip } = await callOpenly("/v1/sign-in", {
+    redirectUri: redirectUri(),
+    askAgain,
+  });
   sessionStorage.setItem(TRIP_KEY, JSON.stringify({ ...trip, hash: location.hash }));
   location.assign(url);
 }
@@ -71,8 +69,10 @@ export async function redeemCode() {
     throw new Refusal(401, { error: `the issuer refused the sign-in: ${why}` });
   }
   const body = { code, verifier: arrival.trip.verifier, redirectUri: redirectUri() };
-  const reply = await call("/v1/sign-in/tokens", body);
+  const reply = await callOpenly("/v1/sign-in/tokens", body);
   localStorage.removeItem(SIGNED_OUT_KEY);
+  sessionStorage.removeItem(ENDING_KEY);
+  await hasEnded(reply.accessToken);
   return keep(reply);
 }
 
@@ -108,7 +108,7 @@ async function renew() {
   if (!refreshToken || Date.now() < renewAt) return undefined;
   const isStillWanted = () => grant()?.refreshToken === refreshToken;
   try {
-    const reply = await call("/v1/sign-in/tokens", { refreshToken });
+    const reply = await callOpenly("/v1/sign-in/tokens", { refreshToken });
     // Only the first reply is sure to have had the ID token, which names the session to end.
     return isStillWanted() ? keep({ refreshToken, ...reply, signOutUrl }) : undefined;
   } catch (thrown) {
@@ -124,8 +124,44 @@ async function renew() {
  * @returns {string | undefined} where that session ends
  */
 export function announceSignOut() {
-  if (grant()) otherTabs.postMessage("");
+  if (!grant()) return undefined;
+  otherTabs.postMessage("");
+  for (const gateway of allGateways()) lastEnding(gateway, { accessToken: token.get(), end: true });
   return grant()?.signOutUrl;
+}
+
+/**
+ * @param {string} gateway
+ * @param {{accessToken: string, end?: boolean}} body
+ * @returns {Promise<string | undefined>}
+ */
+async function lastEnding(gateway, body) {
+  try {
+    const response = await fetch(`${gateway}/v1/sign-in/endings`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify(body),
+      // The page is left right after a sign-out.
+      keepalive: true,
+      signal: AbortSignal.timeout(NEWS_MILLIS),
+    });
+    return (await response.json()).last;
+  } catch {
+    return undefined;
+  }
+}
+
+/** @param {string} accessToken */
+async function hasEnded(accessToken) {
+  const last = await lastEnding("", { accessToken });
+  if (last === undefined) return false;
+  const known = sessionStorage.getItem(ENDING_KEY) ?? last;
+  sessionStorage.setItem(ENDING_KEY, last);
+  return last !== "" && last !== known;
+}
+
+export async function hasSignedOutAtAnotherGateway() {
+  return !!grant() && !!token.get() && (await hasEnded(token.get()));
 }
 
 /** @param {() => void} signOut */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -39,7 +40,7 @@ import org.halvern.node.http.Json;
  * The code flow with PKCE, for the workbench. The page keeps the state and the verifier, and talks
  * only to its gateway, so the issuer need not allow calls from browsers.
  */
-record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
+record SignInRoutes(Supplier<Optional<AccessTokens>> configured, Endings endings) {
   private static final int MAX_BODY_BYTES = 32 << 10;
 
   void addTo(HttpServer http) {
@@ -49,6 +50,7 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
         request -> Json.send(request, 200, Map.of("offered", configured.get().isPresent())));
     http.openRoute(HandlerType.POST, "/v1/sign-in", this::begin);
     http.openRoute(HandlerType.POST, "/v1/sign-in/tokens", this::redeem);
+    http.openRoute(HandlerType.POST, "/v1/sign-in/endings", this::lastEnding);
     http.landingRoute(
         "/signed-in",
         request -> request.redirect("/#signed-in&" + Strings.nullToEmpty(request.queryString())));
@@ -106,6 +108,15 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured) {
         .signOutAddress(tokens.config().clientId(), hint)
         .ifPresent(address -> reply.put("signOutUrl", address.toString()));
     sendSecret(request, reply);
+  }
+
+  private void lastEnding(Context request) throws IOException {
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("accessToken", "end"));
+    JWTClaimsSet token = tokens().verify(text(body, "accessToken"));
+    if (body.path("end").booleanValue()) {
+      endings.add(token);
+    }
+    Json.send(request, 200, Map.of("last", endings.last(token)));
   }
 
   private static AuthorizationGrant grant(JsonNode body) {

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.Role;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +86,6 @@ class LayoutTest {
   }
 
   @Test
-  @KnownBug("the advice")
   void statusNamesCertificatesThatHaveExpired() throws Exception {
     layOut("--sites=a --hosts=127.0.0.77 --replicas=1 --ledgers=1 --gateways=1 --first-port=9170")
         .succeeded();

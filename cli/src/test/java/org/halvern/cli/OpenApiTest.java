@@ -157,13 +157,19 @@ class OpenApiTest {
               .firstValue("Location")
               .orElseThrow()
               .replaceFirst(".*code=([^&]*).*", "$1");
-      JsonNode grant = call(
+      JsonNode grant =
+          call(
+              200,
+              "gateway",
+              "POST",
+              "/v1/sign-in/tokens",
+              Map.of("code", code, "verifier", trip.get("verifier"), "redirectUri", back));
+      call(
           200,
           "gateway",
           "POST",
-          "/v1/sign-in/tokens",
-          Map.of("code", code, "verifier", trip.get("verifier"), "redirectUri", back));
-      call(200, "gateway", "POST", "/v1/sign-in/endings", Map.of("accessToken", grant.get("accessToken"), "end", true));
+          "/v1/sign-in/endings",
+          Map.of("accessToken", grant.get("accessToken"), "end", true));
     }
   }
 

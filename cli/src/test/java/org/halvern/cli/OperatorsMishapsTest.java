@@ -47,7 +47,6 @@ class OperatorsMishapsTest {
   }
 
   @Test
-  @KnownBug("what a stopped backup left")
   void theNextBackupRemovesOrNamesTheDraftOfAStoppedOne() throws Exception {
     try (Draft left = Draft.in(folder)) {
       Run next = CLUSTER.run("backup", "--site=a", folder.resolve("a.zip")).succeeded();
@@ -59,7 +58,6 @@ class OperatorsMishapsTest {
   }
 
   @Test
-  @KnownBug("but was: 500")
   void aGatewayThatCannotStoreAVocabularySaysThatItIsUnavailable() throws Exception {
     Path scratch = dataDirOf("gateway-1").resolve("scratch");
     TestCluster.delete(scratch);
@@ -85,7 +83,7 @@ class OperatorsMishapsTest {
   }
 
   @Test
-  @KnownBug("but was: 500")
+  @KnownBug("but was: 503")
   void aBackupNeedsNoNewFileWhileTheLedgerIsAway() throws Exception {
     Path obstacle = dataDirOf("a-1").resolve("unsent-audit");
     CLUSTER.kill(List.of(CLUSTER.node("ledger-1")));

@@ -162,7 +162,8 @@ class RolesTest {
 
   /** The health checks, and on a gateway the files of the page and the steps of signing in. */
   private static boolean isOpen(Node node, Endpoint route) {
-    if (node.self().role() == Role.GATEWAY && route.path().matches("/v1/sign-in(/tokens|/endings)?")) {
+    if (node.self().role() == Role.GATEWAY
+        && route.path().matches("/v1/sign-in(/tokens|/endings)?")) {
       return true;
     }
     boolean page = node.self().role() == Role.GATEWAY && !route.path().matches("/(v1|metrics).*");

@@ -1,5 +1,6 @@
 package org.halvern.cli.admin;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -60,6 +61,11 @@ public final class BackupCommand extends HalvernCommand {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     if (!Files.isDirectory(folder)) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "there is no folder " + folder);
+    }
+    for (File other : Draft.allIn(folder)) {
+      err()
+          .printf(
+              "%s may hold events. Delete it unless another command is still writing it.%n", other);
     }
     try (Draft draft = Draft.in(folder)) {
       download(draft.path());

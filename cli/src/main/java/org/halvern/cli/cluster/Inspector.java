@@ -3,7 +3,12 @@ package org.halvern.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -94,7 +99,27 @@ public record Inspector(ClusterDirectory directory, ClusterConfig config, Halver
     Optional<Problem> refusal =
         state.equals(NodeReport.STOPPED)
             ? new NodeProcesses(directory, config).refusal(node)
-            : Optional.empty();
+            : expiredCertificate(node);
     return new NodeReport(node, state, pid, MissingNode.getInstance(), refusal);
+  }
+
+  /** Nobody accepts such a node's word, so this goes by the folder's copy. */
+  private Optional<Problem> expiredCertificate(NodeConfig node) {
+    if (!config.tls()) {
+      return Optional.empty();
+    }
+    try (InputStream pem = Files.newInputStream(directory.tlsDir().resolve(node.name() + ".crt"))) {
+      ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem))
+          .checkValidity();
+      return Optional.empty();
+    } catch (CertificateExpiredException e) {
+      return Optional.of(
+          new Problem(
+              Problem.Cause.CERTIFICATE,
+              "its certificate has expired, by this machine's clock. Run 'halvern bundle --renew',"
+                  + " and copy the new bundle to its host."));
+    } catch (IOException | CertificateException noCopyHere) {
+      return Optional.empty();
+    }
   }
 }

@@ -19,7 +19,7 @@ import org.halvern.node.config.NodeConfig;
  *
  * @param state one of the node's own {@link NodeStatus.State}s, or one of those named here
  * @param said the node's status body; a missing node if it gave none
- * @param refusal why a stopped node refused to start
+ * @param refusal why a stopped node refused to start, or why a silent one cannot be heard
  */
 public record NodeReport(
     NodeConfig node, String state, OptionalLong pid, JsonNode said, Optional<Problem> refusal) {

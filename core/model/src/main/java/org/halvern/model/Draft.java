@@ -1,15 +1,51 @@
 package org.halvern.model;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A file that gets its real name only once it is whole. Closing deletes it if it has not. */
 public record Draft(Path path) implements AutoCloseable {
-  /** An empty one, which only its owner can read. */
+  /** No command is silent for this long, so the writer of such a draft was killed. */
+  private static final Duration ABANDONED_AFTER = Duration.ofHours(12);
+
+  /** Drafts may hold patients' data, so not even a signal may leave them behind. */
+  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+
+  static {
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> OPEN.forEach(path -> path.toFile().delete())));
+  }
+
+  /** An empty one, which only its owner can read. Abandoned ones in that folder are deleted. */
   public static Draft in(Path folder) throws IOException {
-    return new Draft(Files.createTempFile(folder, "draft-", ".partial"));
+    Path path = Files.createTempFile(folder, "draft-", ".partial");
+    OPEN.add(path);
+    // Both times are by the file system's clock, which may not be this machine's.
+    long longAgo = path.toFile().lastModified() - ABANDONED_AFTER.toMillis();
+    for (File other : allIn(folder)) {
+      long written = other.lastModified();
+      if (written > 0 && written < longAgo) {
+        var _ = other.delete(); // Another user's is not ours to delete.
+      }
+    }
+    return new Draft(path);
+  }
+
+  /** Those of any process, as far as the folder can be listed. */
+  public static List<File> allIn(Path folder) {
+    File[] drafts =
+        folder
+            .toAbsolutePath()
+            .toFile()
+            .listFiles((_, name) -> name.matches("draft-\\d+\\.partial"));
+    return drafts == null ? List.of() : List.of(drafts);
   }
 
   /** Replaces the file in one step, and durably. */
@@ -26,5 +62,6 @@ public record Draft(Path path) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(path);
+    OPEN.remove(path);
   }
 }

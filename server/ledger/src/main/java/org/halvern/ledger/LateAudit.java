@@ -7,6 +7,7 @@ import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
@@ -43,9 +44,17 @@ public final class LateAudit {
   }
 
   /** Returns once the entry is durable here, and at the siblings that answer. */
-  public void record(Act act) throws IOException {
+  public void record(Act act) {
     Command note = Ledger.once(noteOf(trail.entryFor(act))).build();
-    own.add(note);
+    try {
+      own.add(note);
+    } catch (IOException e) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          ("no events leave without an audit entry, and neither the ledger nor the disk of %s takes"
+                  + " one (%s); free a megabyte there")
+              .formatted(node.self().name(), e.getMessage()));
+    }
     OtherReplicas.of(node).stream()
         .map(
             sibling ->

@@ -125,13 +125,18 @@ public final class VocabularyFile implements Vocabulary {
 
   /** Unpacks the travelling form into a file, and opens that. */
   public static VocabularyFile unpack(InputStream gzipped, Path file) throws IOException {
+    inflate(gzipped, file);
+    return open(file);
+  }
+
+  /** Input that is no gzip throws a ZipException, or an EOFException if it is cut short. */
+  public static void inflate(InputStream gzipped, Path file) throws IOException {
     try (InputStream in = new GZIPInputStream(gzipped, 1 << 16);
         OutputStream out = Files.newOutputStream(file)) {
       if (ByteStreams.limit(in, MAX_BYTES + 1).transferTo(out) > MAX_BYTES) {
         throw tooLarge();
       }
     }
-    return open(file);
   }
 
   /** Reads every record, for a file that this program may not have written. */

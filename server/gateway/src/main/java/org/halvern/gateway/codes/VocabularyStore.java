@@ -1,11 +1,11 @@
 package org.halvern.gateway.codes;
 
 import com.google.common.io.MoreFiles;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.zip.ZipException;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.Blobs;
@@ -119,17 +120,36 @@ public final class VocabularyStore implements Vocabularies {
     try (Draft packed = Draft.in(drafts);
         Draft unpacked = Draft.in(drafts)) {
       Files.copy(gzipped, packed.path(), StandardCopyOption.REPLACE_EXISTING);
-      VocabularyFile vocabulary;
       try (InputStream in = Files.newInputStream(packed.path())) {
-        vocabulary = VocabularyFile.unpack(in, unpacked.path());
+        VocabularyFile.inflate(in, unpacked.path());
+      } catch (ZipException | EOFException e) {
+        throw noVocabulary(e);
+      }
+      VocabularyFile vocabulary;
+      try {
+        vocabulary = VocabularyFile.open(unpacked.path());
         vocabulary.checkRecords();
       } catch (IOException e) {
-        throw new Refusal(Refusal.Kind.BAD_INPUT, "the body is no vocabulary: " + e.getMessage());
+        throw noVocabulary(e);
       }
       String id = blobs.put(MoreFiles.asByteSource(packed.path()));
       keep(unpacked, id);
       return new Loaded(blobs.setVocabulary(id, key), vocabulary.size(), vocabulary.links());
+    } catch (IOException e) {
+      throw cannotStore(e);
     }
+  }
+
+  private static Refusal noVocabulary(IOException cause) {
+    return new Refusal(Refusal.Kind.BAD_INPUT, "the body is no vocabulary: " + cause.getMessage());
+  }
+
+  /** Clients move on to another gateway. */
+  private static Refusal cannotStore(IOException cause) {
+    return new Refusal(
+        Refusal.Kind.UNAVAILABLE,
+        "this gateway cannot store the vocabulary (%s); its disk may be full"
+            .formatted(cause.getMessage()));
   }
 
   /** Writes a version in the form in which it was loaded. */
@@ -162,7 +182,7 @@ public final class VocabularyStore implements Vocabularies {
       try {
         return new Copy(download(id), file);
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        throw cannotStore(e);
       }
     }
   }

@@ -16,7 +16,10 @@ record CrossOrigin(Predicate<String> isAllowed) implements Handler {
     if (origin == null || !isAllowed.test(origin)) {
       return;
     }
-    request.header("Access-Control-Allow-Origin", origin).header("Access-Control-Expose-Headers", "*").header("Vary", "Origin");
+    request
+        .header("Access-Control-Allow-Origin", origin)
+        .header("Access-Control-Expose-Headers", "*")
+        .header("Vary", "Origin");
     if (request.method().equals(HandlerType.OPTIONS)) {
       request
           .header("Access-Control-Allow-Methods", "*")

@@ -18,7 +18,7 @@ The same held for an unchanged row that a new seed dealt elsewhere, which nobody
 2. Every site logs a *seal*. That runs the checks of adoption, and from then on a correction of a row that the load removes gets 503. The reply has the rows that were corrected since the comparison.
 3. The command gives each site the other sites' rows. The site looks for their patients and codes in its staged files, which costs no upload.
 4. A likeness is a stop, so `--yes` ends a load beside any feed. The very same row is no stop but a refusal, since the next run deals it to the site of its correction.
-5. Every site adopts.
+5. Every site [pledges its share](a-whole-deal.md), and the ledger makes all count together.
 
 A load with no stops is now uploaded once to each site. 0.3.0 uploaded it two to five times.
 A second upload is left where held files cannot answer: a site has stopped, a row was retracted under 0.2.0, the sites have saved different loads, or a delta has a corrected row among the kept ones.
@@ -31,5 +31,5 @@ A lone site was sealed too at first. Tests that correct a row just before the ad
 
 ## What is left
 
-- Adoption is still one entry at each site. A killed command or a dead site leaves some shares saved, the command says so, and the next load heals it. That load also [pairs a row that was corrected meanwhile](bugs/half-saved-deal.md) with a changed form that is already live at another site.
+- Up to 0.4.0, a killed command or a dead site left only some shares saved. The next load heals that. That load also [pairs a row that was corrected meanwhile](bugs/half-saved-deal.md) with a changed form that is already live at another site.
 - A correction that was put off arrives after the load, under an id that is gone. It then counts as any correction from an outdated export does: it is stored, and does not reach the new row. Refusing it was weighed and left: for each id the highest revision counts in any order of arrival, the correction outranks the row if that returns, and a trace of every removed id would double a site whose keys are renumbered monthly.

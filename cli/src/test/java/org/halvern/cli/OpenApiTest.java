@@ -222,6 +222,13 @@ class OpenApiTest {
 
     call(200, "site", "GET", "/v1/sources/lab/corrections?insteadOf=old", null);
     call(409, "site", "DELETE", "/v1/sources/lab?generation=0", null);
+    String unload =
+        "/v1/sources/lab/loads/"
+            + call(202, "site", "DELETE", "/v1/sources/lab?hold&" + generationOfLab(), null)
+                .get("held")
+                .asText();
+    call(200, "site", "POST", unload + "/pledge?deal=1", Map.of("sites", List.of("a", "b")));
+    call(200, "site", "DELETE", unload, null);
     call(200, "site", "DELETE", "/v1/sources/lab?" + generationOfLab(), null);
     call(200, "site", "GET", "/v1/export", null);
     call(200, "site", "GET", "/v1/backup", null);

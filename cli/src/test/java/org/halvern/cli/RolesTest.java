@@ -73,6 +73,7 @@ class RolesTest {
       GET /v1/sources/{name}/corrections       write:a
       POST /v1/sources/{name}/loads            write:a
       POST /v1/sources/{name}/loads/{held}     write:a
+      POST /v1/sources/{name}/loads/{held}/pledge write:a
       PUT /v1/sources/{name}/loads/{held}      write:a
       POST /v1/sources/{name}/doubts/{held}    write:a
       DELETE /v1/sources/{name}/loads/{held}   write:a

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +37,19 @@ import org.halvern.model.Refusal;
 /**
  * Saves the shares of one data set so that no site counts its own before all have agreed. Each site
  * holds its share, and then seals it, which puts off corrections of the rows that it removes. The
- * sites look for each other's corrected rows among their new ones, and only then adopt. Once only.
+ * sites look for each other's corrected rows among their new ones, and only then pledge their
+ * shares, which the ledger makes count together. Once only.
  */
 final class JointSave {
   static final String NOTHING_SAVED = "Nothing of this data set was saved.";
+  static final String ALL_OR_NONE =
+      "It counts whole or not at all; running the same command again is safe.";
 
   static final int SITES_AT_ONCE = 4;
+
+  /** For calls that upload nothing. */
+  static final int CALLS_AT_ONCE = 64;
+
   private static final int SECONDS_BETWEEN_RENEWALS = 60;
 
   private final List<SiteShare> shares;
@@ -54,9 +62,6 @@ final class JointSave {
 
   /** The rows that the sites were told of with their shares. */
   private final Set<LeftRow> told = new LinkedHashSet<>();
-
-  /** The rows that the sites which have saved were set against, or have lost. */
-  private final Set<LeftRow> agreed = new LinkedHashSet<>();
 
   private StopList printed = new StopList();
   private boolean mayHaveCounted;
@@ -108,7 +113,7 @@ final class JointSave {
       throw adding(refusal, outcome());
     } finally {
       renewals.shutdownNow();
-      held.values().forEach(HeldLoad::drop);
+      dropAll();
     }
   }
 
@@ -125,8 +130,7 @@ final class JointSave {
             .anyMatch(
                 row -> isStopped || areSitesApart || row.isOfEarlierRelease() || row.isKept())) {
       told.addAll(left);
-      held.values().forEach(HeldLoad::drop);
-      held.clear();
+      dropAll();
       send(order);
     }
     if (held.values().stream().anyMatch(HeldLoad::isStopped)) {
@@ -148,6 +152,7 @@ final class JointSave {
                   .sum());
       atEach(
           unsent,
+          SITES_AT_ONCE,
           ended::add,
           share -> {
             HeldLoad load = share.hold(order.withLeftElsewhere(left));
@@ -174,9 +179,10 @@ final class JointSave {
       stops.printOverridden(out);
       printed = stops;
     }
-    agreed.addAll(leftWhenCompared());
-    agreed.addAll(late);
     mayHaveCounted = true;
+    if (!pledgeAll()) {
+      return;
+    }
     atEachHeld(
         "Saving",
         (share, load) -> {
@@ -184,11 +190,48 @@ final class JointSave {
           held.remove(share);
         });
     mayHaveCounted = !saved.isEmpty();
+    if (mayHaveCounted && !unsaved().isEmpty()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "a site has lost its share: " + lastObstacle);
+    }
+  }
+
+  /** Returns false if a site would not, so that all shares must be sent again. */
+  private boolean pledgeAll() {
+    try {
+      pledge(held.values());
+      return true;
+    } catch (Refusal refusal) {
+      // Such a site has dropped its share, so the deal can never be whole.
+      mayHaveCounted = refusal.kind() != Refusal.Kind.CONFLICT;
+      if (refusal.code() != ErrorCode.SOURCE_CHANGED) {
+        throw refusal;
+      }
+      lastObstacle = String.valueOf(refusal.getMessage());
+      dropAll();
+      return false;
+    }
+  }
+
+  /** Makes the loads of several sites count together or not at all. A lone one needs nothing. */
+  static void pledge(Collection<HeldLoad> loads) {
+    if (loads.size() > 1) {
+      List<HeldLoad> all = loads.stream().sorted(Comparator.comparing(HeldLoad::site)).toList();
+      List<String> sites = all.stream().map(HeldLoad::site).toList();
+      long deal = SiteSource.newChangeId();
+      // A site has one pledge at a time, so two deals must queue at the same one.
+      all.getFirst().pledge(deal, sites);
+      atEach(all.subList(1, all.size()), CALLS_AT_ONCE, _ -> {}, load -> load.pledge(deal, sites));
+    }
+  }
+
+  private void dropAll() {
+    held.values().forEach(HeldLoad::drop);
+    held.clear();
   }
 
   /** Returns whether every site still holds its share. */
   private boolean findDoubts(Set<LeftRow> late, StopList stops) {
-    Set<LeftRow> left = Sets.union(Sets.union(leftWhenCompared(), late), agreed);
+    Set<LeftRow> left = Sets.union(leftWhenCompared(), late);
     Map<SiteShare, Doubts> doubts = new ConcurrentHashMap<>();
     boolean areHeld =
         left.isEmpty()
@@ -219,16 +262,15 @@ final class JointSave {
       }
     }
     doubts.values().forEach(found -> stops.add(found.stops()));
-    if (!saved.isEmpty() || areSitesApart) {
+    if (areSitesApart) {
       stops.add(
-          (saved.isEmpty() ? late : Sets.difference(left, agreed))
-              .stream()
-                  .map(
-                      row ->
-                          ("the event %s at site %s was corrected or retracted by id after another site had saved its share,"
-                                  + " which may have its row in a changed form. Correct it there too, or give --yes")
-                              .formatted(row.id(), row.site()))
-                  .toList());
+          late.stream()
+              .map(
+                  row ->
+                      ("the event %s at site %s was corrected or retracted by id after another site had saved its share,"
+                              + " which may have its row in a changed form. Correct it there too, or give --yes")
+                          .formatted(row.id(), row.site()))
+              .toList());
     }
     return areHeld;
   }
@@ -273,8 +315,10 @@ final class JointSave {
   private String outcome() {
     return !mayHaveCounted()
         ? NOTHING_SAVED
-        : "Not acknowledged by: %s. Any other site has saved its share; running the same command again is safe."
-            .formatted(unsaved().stream().map(SiteShare::site).collect(Collectors.joining(", ")));
+        : "Not acknowledged by: %s. %s"
+            .formatted(
+                unsaved().stream().map(SiteShare::site).collect(Collectors.joining(", ")),
+                ALL_OR_NONE);
   }
 
   /** Returns false if a site no longer holds its share, which must then be sent again. */
@@ -284,6 +328,7 @@ final class JointSave {
     try (var progress = ProgressDisplay.of(err, title, holding.size())) {
       atEach(
           holding,
+          SITES_AT_ONCE,
           _ -> progress.add(1),
           share -> {
             try {
@@ -302,10 +347,9 @@ final class JointSave {
   }
 
   /** Ends once every call has, and is then refused for every site's reason. */
-  private static void atEach(
-      Collection<SiteShare> some, Consumer<SiteShare> ended, Consumer<SiteShare> call) {
+  static <T> void atEach(Collection<T> some, int atOnce, Consumer<T> ended, Consumer<T> call) {
     List<CompletableFuture<Void>> calls;
-    try (ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {
+    try (ExecutorService senders = Executors.newFixedThreadPool(atOnce)) {
       calls =
           some.stream()
               .map(

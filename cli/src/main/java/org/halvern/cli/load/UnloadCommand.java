@@ -1,12 +1,20 @@
 package org.halvern.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.client.HalvernClient;
+import org.halvern.client.HeldLoad;
 import org.halvern.client.SiteSource;
+import org.halvern.formats.source.LoadReport;
 import org.halvern.model.Refusal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,8 +29,13 @@ import picocli.CommandLine.Option;
 public final class UnloadCommand extends HalvernCommand {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
-  @Option(names = "--site", required = true, paramLabel = "S", description = "The site.")
+  @Option(names = "--site", paramLabel = "S", description = "The site.")
   private String site = "";
+
+  @Option(
+      names = "--deal",
+      description = "In place of --site: unloads a dealt source from all sites at once.")
+  private boolean deal;
 
   @Option(
       names = "--source",
@@ -33,21 +46,59 @@ public final class UnloadCommand extends HalvernCommand {
 
   @Override
   public Integer call() throws IOException {
+    if (deal != site.isEmpty()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "give either --site S, or --deal to use all sites");
+    }
     try (HalvernClient client = cluster.client()) {
-      var atSite = new SiteSource(client, site, source);
-      SiteSource.Unloaded unloaded = atSite.unload();
-      KeptSource.forget(cluster.directory().sourcesDir(), atSite, err());
-      out()
-          .printf(
-              "Removed %s of the source %s; site %s is at version %d.%n",
-              counted(unloaded.removed(), "event"), source, site, unloaded.version());
-      unloaded.remarks().forEach(remark -> out().println(printable(remark)));
+      if (deal) {
+        unloadShares(client);
+      } else {
+        var atSite = new SiteSource(client, site, source);
+        finish(atSite, atSite.unload());
+      }
       out()
           .println(
               "Older snapshots hold them until they expire, in 7 days or by 'halvern snapshots expire'; the site then erases them. Backups made before that keep them.");
       printPins(client);
     }
     return ExitCode.DONE;
+  }
+
+  private void unloadShares(HalvernClient client) throws IOException {
+    List<SiteSource> shares =
+        cluster.config().sites().stream()
+            .sorted()
+            .map(name -> new SiteSource(client, name, source))
+            .filter(share -> share.state().generation() > 0)
+            .toList();
+    if (shares.isEmpty()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "no site has a source \"" + source + "\"");
+    }
+    Map<SiteSource, HeldLoad> held = new ConcurrentHashMap<>();
+    Map<SiteSource, LoadReport> saved = new HashMap<>();
+    try {
+      JointSave.atEach(
+          shares, JointSave.CALLS_AT_ONCE, _ -> {}, share -> held.put(share, share.holdUnload()));
+      JointSave.pledge(held.values());
+      held.forEach((share, load) -> saved.put(share, load.adopt()));
+    } catch (Refusal refusal) {
+      held.values().forEach(HeldLoad::drop);
+      throw JointSave.adding(refusal, JointSave.ALL_OR_NONE);
+    }
+    for (SiteSource share : shares) {
+      LoadReport report = requireNonNull(saved.get(share));
+      finish(
+          share, new SiteSource.Unloaded(report.version(), report.removed(), report.comparison()));
+    }
+  }
+
+  private void finish(SiteSource atSite, SiteSource.Unloaded unloaded) throws IOException {
+    KeptSource.forget(cluster.directory().sourcesDir(), atSite, err());
+    out()
+        .printf(
+            "Removed %s of the source %s; site %s is at version %d.%n",
+            counted(unloaded.removed(), "event"), source, atSite.site(), unloaded.version());
+    unloaded.remarks().forEach(remark -> out().println(printable(remark)));
   }
 
   /**

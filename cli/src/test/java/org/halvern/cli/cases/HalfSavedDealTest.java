@@ -11,18 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
-import org.halvern.cli.common.ExitCode;
 import org.halvern.client.SiteSource;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One site has saved its share of a dealt load, and a row is retracted before the next load. */
+/**
+ * Release 0.4 has saved only one share of a dealt load, and a row is retracted before the next
+ * load.
+ */
 final class HalfSavedDealTest {
-  private static final String ADOPTING = ".*/v1/sources/omop/loads/[^/?]+\\?generation.*";
   private static final String SEALING = "PUT /v1/sources/omop/loads/.*";
   private static final int PATIENTS = 24;
 
@@ -100,26 +100,11 @@ final class HalfSavedDealTest {
     assertThat(sites.with(POTASSIUM)).hasSize(2 * PATIENTS + 1 - saved.size());
   }
 
-  @Test
-  @KnownBug("a complete answer on half of a deal")
-  void noCompleteAnswerSeesOneShareWithoutTheOther() throws IOException {
-    replace(rows(0)).succeeded();
-    saveHalf("--replace", rows(100));
-
-    Run answer = sites.run("query", "--json", '"' + POTASSIUM + '"');
-
-    if (answer.exitCode() != ExitCode.INCOMPLETE) {
-      assertThat(answer.succeeded().json().path("count").asInt())
-          .as("a complete answer on half of a deal")
-          .isEqualTo(PATIENTS);
-    }
-  }
-
   private void saveHalf(String mode, List<String> rows) throws IOException {
     var atA = new SiteSource(sites.client(), "a", "omop");
     long before = atA.state().change();
     try (var between = new Middleman()) {
-      between.refuseOnce(ADOPTING);
+      between.halveDeal();
       assertThat(sites.run("load", "--deal", mode, sites.omop(rows)).err())
           .contains("Not acknowledged by");
     }

@@ -59,6 +59,10 @@ final class Hospitals implements AutoCloseable {
     cluster.restore("a", backup);
   }
 
+  InProcessCluster cluster() {
+    return cluster;
+  }
+
   Path clusterFolder() {
     return folder.resolve("cluster");
   }

@@ -64,7 +64,19 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   NodeConfig stop(String site) throws IOException {
-    NodeConfig node = directory.readConfig().replicas(site).getFirst();
+    return stop(directory.readConfig().replicas(site).getFirst());
+  }
+
+  /** The ledger loses its disk. */
+  void rebuildLedger() throws IOException {
+    NodeConfig node = stop(directory.readConfig().node("ledger-1").orElseThrow());
+    MoreFiles.deleteDirectoryContents(
+        directory.dataDir(node), RecursiveDeleteOption.ALLOW_INSECURE);
+    start(node);
+    run(List.of("rebuild-ledger")).succeeded();
+  }
+
+  private NodeConfig stop(NodeConfig node) throws IOException {
     nodes.remove(node.name()).close();
     Files.delete(PidFile.of(directory, node.name()).path());
     return node;

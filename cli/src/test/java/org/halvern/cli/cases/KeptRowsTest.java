@@ -121,7 +121,7 @@ final class KeptRowsTest {
         Stream.iterate(0, i -> i < 20, i -> i + 1).map(i -> i + ",p1," + i).toList();
     deal(sites.omop(rows.subList(0, 5))).succeeded();
     try (var between = new Middleman()) {
-      between.refuseOnce(".*/loads/[^/?]*\\?generation=\\d+&change=\\d+");
+      between.halveDeal();
       assertThat(deal(sites.omop(rows.subList(5, 20)), "--add").err())
           .contains("Not acknowledged by");
     }

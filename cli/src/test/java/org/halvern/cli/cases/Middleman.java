@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -11,7 +12,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -41,6 +45,9 @@ final class Middleman implements AutoCloseable {
   private final AtomicReference<Trap> trap = new AtomicReference<>();
   private final AtomicReference<String> refused = new AtomicReference<>();
   private volatile Predicate<String> gate = _ -> false;
+  private volatile Predicate<String> isCut = _ -> false;
+  private final Map<String, Request> cut = new ConcurrentHashMap<>();
+  private volatile boolean swallowsPledges;
   private volatile Throwable failure;
 
   Middleman() throws IOException {
@@ -66,14 +73,32 @@ final class Middleman implements AutoCloseable {
     gate = request -> request.matches(line) && done.get();
   }
 
+  /** Lets so many requests that match through, and then none at all, as if the command had died. */
+  void cutAt(String line, int passing) {
+    var left = new AtomicInteger(passing);
+    isCut = request -> (request.matches(line) ? left.decrementAndGet() : left.get()) < 0;
+  }
+
   /** Answers 400 to the next request whose whole URL matches, and does not pass it on. */
   void refuseOnce(String url) {
     refused.set(url);
   }
 
+  /** Has a dealt load end as one of release 0.4 could: with no pledges, and one share unsaved. */
+  void halveDeal() {
+    swallowsPledges = true;
+    refuseOnce(".*/loads/[^/?]+\\?generation.*");
+  }
+
   /** For a request that need not come. */
   void disarm() {
     trap.set(null);
+  }
+
+  /** Ends the cut, and returns those of the requests that it took which match. */
+  List<Request> mend(String line) {
+    isCut = _ -> false;
+    return List.copyOf(Maps.filterKeys(cut, request -> request.matches(line)).values());
   }
 
   /** Another process can have it as its proxy. */
@@ -91,26 +116,37 @@ final class Middleman implements AutoCloseable {
         exchange.sendResponseHeaders(400, -1);
         return;
       }
+      if (swallowsPledges && exchange.getRequestURI().getPath().endsWith("/pledge")) {
+        exchange.getRequestBody().readAllBytes();
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(new byte[] {'{', '}'});
+        return;
+      }
       HttpRequest.Builder copy =
           HttpRequest.newBuilder(exchange.getRequestURI())
               .method(
                   exchange.getRequestMethod(),
                   HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
-      for (String name : List.of("Authorization", "Content-Type", "Accept")) {
+      for (String name : List.of("Authorization", "Content-Type", "Accept", "Idempotency-Key")) {
         exchange
             .getRequestHeaders()
             .getOrDefault(name, List.of())
             .forEach(v -> copy.header(name, v));
       }
       String line = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+      Request request = () -> http.send(copy.build(), HttpResponse.BodyHandlers.ofByteArray());
+      if (isCut.test(line)) {
+        cut.put(line, request);
+        exchange.sendResponseHeaders(400, -1);
+        return;
+      }
       var _ = gate.test(line);
       Trap set = trap.get();
       Meddling meddling =
           set != null && line.matches(set.line) && trap.compareAndSet(set, null)
               ? set.meddling
               : Request::send;
-      HttpResponse<byte[]> reply =
-          meddling.with(() -> http.send(copy.build(), HttpResponse.BodyHandlers.ofByteArray()));
+      HttpResponse<byte[]> reply = meddling.with(request);
       if (reply != null) {
         exchange.sendResponseHeaders(reply.statusCode(), 0);
         exchange.getResponseBody().write(reply.body());

@@ -234,7 +234,7 @@ final class RowsInTwoLoadsTest {
     String[] dates = results("n", prefix, date);
     load("--deal", fhir(dates)).succeeded();
     try (var between = new Middleman()) {
-      between.refuseOnce(".*/loads/[^/?]*\\?generation=\\d+&change=\\d+");
+      between.halveDeal();
       assertThat(load("--deal", fhir(evenings)).err()).contains("Not acknowledged by");
     }
     load("--deal", fhir(evenings)).succeeded();

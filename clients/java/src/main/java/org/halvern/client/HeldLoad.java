@@ -108,6 +108,19 @@ public final class HeldLoad {
     return all;
   }
 
+  /**
+   * Has it count if, and as soon as, each of the sites has pledged a load to this deal. {@link
+   * #adopt} then only learns the outcome, and {@link #drop} withdraws the whole deal if it can.
+   */
+  public void pledge(long deal, List<String> sites) {
+    String path = path("loads") + "/pledge?deal=" + deal;
+    source.client().callSite(source.site(), "POST", path, Map.of("sites", sites));
+  }
+
+  public String site() {
+    return source.site();
+  }
+
   public LoadReport adopt() {
     if (isStopped()) {
       throw report().refusal();

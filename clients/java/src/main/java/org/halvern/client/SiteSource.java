@@ -164,6 +164,15 @@ public record SiteSource(HalvernClient client, String site, String name) {
     return ClientJson.MAPPER.convertValue(reply, Unloaded.class);
   }
 
+  /** An unload that does not count yet. */
+  public HeldLoad holdUnload() {
+    return once(
+        newChangeId(),
+        change ->
+            new HeldLoad(
+                this, change, (ObjectNode) client.unloadAtSite(site, path() + change + "&hold")));
+  }
+
   private JsonNode upload(LoadOrder order, BodyWriter events, String parameters) {
     BodyWriter body =
         out -> {

@@ -13,6 +13,7 @@ import org.halvern.model.Background;
 import org.halvern.model.Event;
 import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
+import org.halvern.storage.PreparedBulk.Adoption;
 import org.halvern.storage.bulk.PendingSegments;
 import org.halvern.storage.bulk.PreparedRemoval;
 import org.halvern.storage.checkpoint.Checkpoint;
@@ -263,10 +264,25 @@ public final class EventStore implements AutoCloseable {
 
   /** Likewise, but stores nothing and is empty if a repeat or a lower revision passes the test. */
   public Optional<BatchOutcome> adopt(long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew) {
+    return adopt(stamp, bulk, mustBeNew, Adoption.UNLESS_REFUSED);
+  }
+
+  private Optional<BatchOutcome> adopt(
+      long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew, Adoption adoption) {
     maintenance.noteBulkLoad();
     synchronized (head) {
-      return bulk.adoptInto(head, stamp, patients, edition, mustBeNew);
+      return bulk.adoptInto(head, stamp, patients, edition, mustBeNew, adoption);
     }
+  }
+
+  /** What {@link #adopt} would give now. It only registers the load's patients. */
+  public Optional<BatchOutcome> tryOut(long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew) {
+    return adopt(stamp, bulk, mustBeNew, Adoption.TRIAL);
+  }
+
+  /** Adopts a load that can no longer be refused, less any events that conflict. */
+  public BatchOutcome adoptRegardless(long stamp, PreparedBulk bulk) {
+    return adopt(stamp, bulk, _ -> false, Adoption.CERTAIN).orElseThrow();
   }
 
   /** Where long work on this store runs. */
@@ -371,10 +387,10 @@ public final class EventStore implements AutoCloseable {
   }
 
   /**
-   * The batches stamped at most {@code position}, all of which have been applied, except the given
-   * parts. It is cheap to open, and must be closed.
+   * The batches stamped at most {@code position}, all of which have been applied, except those with
+   * the given stamps. It is cheap to open, and must be closed.
    */
-  public StoreView view(long position, List<Long> waitingParts) {
+  public StoreView view(long position, List<Long> hidden) {
     // In this order, what was read before a purge never enters the cache that follows it.
     ReadCache current = cache;
     StoreHead.Pin pin = head.pin();
@@ -382,7 +398,7 @@ public final class EventStore implements AutoCloseable {
       pin.close();
       throw new Refusal(Refusal.Kind.EXPIRED, "this snapshot has expired; run the query afresh");
     }
-    Stamps waiting = Stamps.of(waitingParts.stream().mapToLong(Long::longValue));
+    Stamps waiting = Stamps.of(hidden.stream().mapToLong(Long::longValue));
     return new StoreView(
         pin, new Visibility(position, waiting, pin.state.withdrawn()), patients, current);
   }

@@ -10,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.storage.bulk.BulkManifest;
 import org.halvern.storage.bulk.PendingSegments;
@@ -19,6 +20,7 @@ import org.halvern.storage.compaction.Maintenance;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdGroups;
+import org.halvern.storage.ids.IdJoin;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Kills;
 import org.halvern.storage.state.Layer;
@@ -40,6 +42,14 @@ public final class PreparedBulk implements AutoCloseable {
   private static final int FEW_ROWS = 8;
 
   private static final int ROWS_PER_FEW = 4096;
+
+  enum Adoption {
+    /** Only gives the outcome. */
+    TRIAL,
+    UNLESS_REFUSED,
+    /** Stored rows win any conflict. */
+    CERTAIN
+  }
 
   private final Path folder;
   private final PreparedRemoval removal;
@@ -99,6 +109,22 @@ public final class PreparedBulk implements AutoCloseable {
   /** Whether the id is among those that the load lists for removal. */
   public synchronized boolean listsForRemoval(String id) {
     return removal.lists(id);
+  }
+
+  /** Whether both have an id among their rows, or those that they list for removal. */
+  public boolean meets(PreparedBulk other) {
+    var common = new RoaringBitmap();
+    for (Segment ours : segmentsOfIds()) {
+      for (Segment theirs : other.segmentsOfIds()) {
+        IdJoin.joinDirectly(ours, theirs, (row, _, _) -> common.add(row));
+      }
+    }
+    return !common.isEmpty();
+  }
+
+  private synchronized List<Segment> segmentsOfIds() {
+    return Stream.concat(chunks.stream().map(chunk -> chunk.segment), removal.lists().stream())
+        .toList();
   }
 
   /** Whether its patients still have the numbers that it gives them. If not, it cannot count. */
@@ -192,7 +218,8 @@ public final class PreparedBulk implements AutoCloseable {
       long stamp,
       PatientTable patients,
       RevisionEdition edition,
-      Predicate<Event> mustBeNew) {
+      Predicate<Event> mustBeNew,
+      Adoption adoption) {
     if (spent) {
       throw new IllegalStateException("this bulk load was already adopted or closed");
     }
@@ -205,7 +232,7 @@ public final class PreparedBulk implements AutoCloseable {
     long removed = eventsAmong(removedRows, before);
     StoreState state = kill(before, removedRows, stamp);
     registerPatients(patients);
-    spent = true;
+    spent = adoption != Adoption.TRIAL;
     List<Segment> changed =
         state.segments().stream()
             .map(Layer::segment)
@@ -214,6 +241,9 @@ public final class PreparedBulk implements AutoCloseable {
     Set<RowSource> present = sourcesOf(state);
     chunks.forEach(chunk -> chunk.catchUp(state, changed, present));
     var admission = new RevisionRules(state, edition);
+    if (adoption == Adoption.CERTAIN) {
+      admission.yieldInConflicts();
+    }
     Optional<BatchOutcome.Conflict> found = judge(admission, stamp);
     if (found.isPresent()
         || chunks.stream()
@@ -222,6 +252,13 @@ public final class PreparedBulk implements AutoCloseable {
                     chunk.hasStale(row -> mustBeNew.test(chunk.segment.event(row, patients))))) {
       head.publish(before);
       return found.map(BatchOutcome.class::cast);
+    }
+    if (adoption == Adoption.TRIAL) {
+      long newRows =
+          chunks.stream()
+              .mapToLong(chunk -> chunk.segment.rows - chunk.neverLive().getCardinality())
+              .sum();
+      return Optional.of(new BatchOutcome.Applied(newRows, removed));
     }
     long stored = 0;
     List<Layer> added = new ArrayList<>();

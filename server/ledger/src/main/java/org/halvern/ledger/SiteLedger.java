@@ -1,6 +1,7 @@
 package org.halvern.ledger;
 
 import java.util.concurrent.CompletableFuture;
+import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.SiteVersion;
 
@@ -11,6 +12,13 @@ import org.halvern.model.SiteVersion;
 public interface SiteLedger {
   /** The longest correction id, in characters. */
   int MAX_CORRECTION_ID_LENGTH = 200;
+
+  /** Begins the id of a correction whose parts stand for the shares of a dealt load. */
+  String DEAL_PREFIX = "dealt-load:";
+
+  static boolean isOfDeal(Outcome outcome) {
+    return outcome.getCorrectionId().startsWith(DEAL_PREFIX);
+  }
 
   /** Tells whether the site's committed log has this running hash at this position. */
   @FunctionalInterface

@@ -2,8 +2,10 @@ package org.halvern.site;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
+import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.Contents;
@@ -16,10 +18,16 @@ import org.halvern.storage.StoreView;
 
 /** Opens versions of the local state, after checking them against the replica's history. */
 record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
+  private static final Duration SHARE_PAUSE = Duration.ofMillis(10);
+
   @Override
   public StoreView open(SiteVersion version, Duration timeout) {
     Mark mark = new Mark(version.position(), version.hash());
+    Deadline deadline = Deadline.after(timeout);
     replica.await(mark, timeout);
+    while (!state.contents().hasShareOf(version) && !deadline.passed()) {
+      LockSupport.parkNanos(SHARE_PAUSE.toNanos());
+    }
     // A restore can replace the contents at any moment, with an earlier or another history. These
     // checks hold for the contents that are read only if no restore fell between them.
     Contents contents = state.contents();
@@ -30,6 +38,8 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
     }
     if (!contents.hasPatientsOf(version)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica lacks some of those patients");
+    } else if (!contents.hasShareOf(version)) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica has yet to adopt a dealt load");
     }
     try {
       return contents.view(version);

@@ -454,7 +454,11 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: generation, in: query, required: true, schema: {type: integer}}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
+        - {name: hold, in: query, schema: {type: string}}
       responses:
+        "202":
+          description: With `hold`, it waits as a held load does.
+          content: {application/json: {schema: {type: object, required: [held], properties: {held: {type: string}}, additionalProperties: true}}}
         "200":
           description: Acknowledged.
           content:
@@ -564,6 +568,24 @@ paths:
         "200":
           description: Dropped.
           content: {application/json: {schema: {type: object, required: [dropped], properties: {dropped: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}/loads/{held}/pledge:
+    post:
+      operationId: pledgeLoad
+      summary: Have a held load count as soon as each of the sites has pledged one to this deal, as `halvern load --deal` does. If that takes over 20 s, or one is dropped, none counts. Adopting it then only tells the outcome.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: held, in: path, required: true, schema: {type: string}}
+        - {name: deal, in: query, required: true, schema: {type: integer}, description: "Random, and the same at every site."}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [sites], properties: {sites: {type: array, items: {type: string}}}}}}
+      responses:
+        "200":
+          description: The ledger has the pledge.
+          content: {application/json: {schema: {type: object, required: [pledged], properties: {pledged: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sources/{name}/doubts/{held}:
     post:

@@ -49,6 +49,10 @@ public final class PreparedRemoval implements AutoCloseable {
     lists.add(ids);
   }
 
+  public List<Segment> lists() {
+    return List.copyOf(lists);
+  }
+
   public boolean lists(String id) {
     var key = new EventId(id);
     var rows = new RoaringBitmap();

@@ -38,6 +38,7 @@ public final class RevisionRules implements AutoCloseable {
   private final StandingRows standing;
   private long storedRevision;
   private boolean restates;
+  private boolean yields;
 
   /** Closing it ends the judging. The kills stay. */
   public RevisionRules(StoreState state, RevisionEdition edition) {
@@ -54,6 +55,11 @@ public final class RevisionRules implements AutoCloseable {
     return rules;
   }
 
+  /** From now on, an event that would conflict is stale. */
+  public void yieldInConflicts() {
+    yields = true;
+  }
+
   public Verdict judge(EventId id, long revision, Content content) {
     findHistory(id);
     if (revision < storedRevision) {
@@ -63,7 +69,7 @@ public final class RevisionRules implements AutoCloseable {
     }
     for (Found found : history) {
       if (found.revision == revision && !repeats(content, found)) {
-        return Verdict.CONFLICT;
+        return yields ? Verdict.STALE : Verdict.CONFLICT;
       }
     }
     return revision == storedRevision ? Verdict.STALE : Verdict.NEW;

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Report;
@@ -300,11 +301,15 @@ final class Site {
         .map(Outcome::getStamp);
   }
 
-  /** The first of the decisions that the site has yet to log. */
+  /** The first of the decisions that the site has yet to log. None overtakes a deal's. */
   List<Outcome> decisions() {
     List<Outcome> page = new ArrayList<>();
     int bytes = 0;
-    for (Outcome outcome : Iterables.concat(parts.decided(), untold.values())) {
+    for (Outcome outcome :
+        Iterables.concat(
+            Iterables.filter(parts.decided(), SiteLedger::isOfDeal),
+            Iterables.filter(parts.decided(), part -> !SiteLedger.isOfDeal(part)),
+            untold.values())) {
       page.add(outcome);
       bytes += outcome.getSerializedSize();
       if (bytes >= OUTCOME_BYTES) {

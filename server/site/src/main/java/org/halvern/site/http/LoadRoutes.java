@@ -1,12 +1,15 @@
 package org.halvern.site.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,6 +22,7 @@ import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.ledger.SiteLedger;
 import org.halvern.model.Background;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
@@ -35,6 +39,7 @@ import org.halvern.site.state.Sources;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.BulkLoader.Extent;
 import org.halvern.site.write.ChangeRequest;
+import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.FormerSpellings;
 import org.halvern.site.write.LoadOutcome;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +51,8 @@ final class LoadRoutes {
 
   /** A client sends a long list in parts. */
   private static final long MAX_LEFT_ROWS_BYTES = 4 << 20;
+
+  private static final long MAX_SITES_BYTES = 64 << 10;
 
   private interface Upload<T> {
     T save(InputStream body) throws IOException;
@@ -93,10 +100,14 @@ final class LoadRoutes {
             "/v1/sources/{name}/loads/{held}?step&seal",
             needed,
             (request, _) -> hold(request));
+    node.http()
+        .post(
+            "/v1/sources/{name}/loads/{held}/pledge?deal", needed, (request, _) -> pledge(request));
     node.http().post("/v1/sources/{name}/doubts/{held}", needed, (request, _) -> doubts(request));
     node.http().delete("/v1/sources/{name}/loads/{held}", needed, (request, _) -> drop(request));
     node.http()
-        .delete("/v1/sources/{name}?generation&change", needed, (request, _) -> unload(request));
+        .delete(
+            "/v1/sources/{name}?generation&change&hold", needed, (request, _) -> unload(request));
   }
 
   private void load(Context request) throws IOException {
@@ -166,7 +177,7 @@ final class LoadRoutes {
 
   private void loadInto(Context request) throws IOException {
     ChangeRequest change = changeIn(request, SourceNames.checkLoadable(nameIn(request)));
-    Extent extent = request.queryParam("hold") != null ? Extent.HOLD : Extent.SAVE;
+    Extent extent = extentIn(request);
     LoadOutcome outcome =
         upload(
             request,
@@ -201,6 +212,23 @@ final class LoadRoutes {
     Json.send(request, 200, Map.of("left", loader.hold(site, hold)));
   }
 
+  private void pledge(Context request) throws IOException {
+    long held = heldIn(request);
+    OptionalLong deal = number("deal", request.queryParam("deal"));
+    ImmutableSortedSet<String> sites =
+        Json.readObject(request, MAX_SITES_BYTES, List.of("sites"))
+            .path("sites")
+            .valueStream()
+            .map(JsonNode::asText)
+            .collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder()));
+    if (deal.isEmpty() || !sites.contains(site)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "give the deal's number, and its sites, among them " + site);
+    }
+    loader.pledge(held, new CorrectionScope(SiteLedger.DEAL_PREFIX + deal.getAsLong(), sites));
+    Json.send(request, 200, Map.of("pledged", Long.toString(held)));
+  }
+
   private void doubts(Context request) throws IOException {
     long held = heldIn(request);
     List<LeftRow> rows =
@@ -220,7 +248,13 @@ final class LoadRoutes {
 
   private void unload(Context request) throws IOException {
     ChangeRequest change = changeIn(request, nameIn(request));
-    LoadReport report = loads.run(() -> loader.unload(change));
+    Extent extent = extentIn(request);
+    LoadOutcome outcome = loads.run(() -> loader.unload(change, extent));
+    if (outcome.pending() != null) {
+      Json.send(request, 202, outcome);
+      return;
+    }
+    LoadReport report = outcome.report();
     Json.send(
         request,
         200,
@@ -255,6 +289,10 @@ final class LoadRoutes {
       }
       throw refusal;
     }
+  }
+
+  private static Extent extentIn(Context request) {
+    return request.queryParam("hold") != null ? Extent.HOLD : Extent.SAVE;
   }
 
   private static String nameIn(Context request) {

@@ -1,5 +1,7 @@
 package org.halvern.site.state;
 
+import static org.halvern.ledger.wire.Outcome.State.RELEASED;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -7,11 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
+import org.halvern.ledger.wire.Note;
+import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.UnknownFormatException;
 import org.halvern.model.Withdrawals;
@@ -20,8 +26,10 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState.Capture;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.MergedAway;
+import org.halvern.site.proto.PledgeLoad;
 import org.halvern.site.proto.PurgePatients;
 import org.halvern.site.proto.SiteCheckpoint;
+import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Write;
 import org.halvern.storage.EventStore;
@@ -158,9 +166,24 @@ public final class Contents {
     return facts.notes;
   }
 
-  /** Opens a version that this replica has applied. The caller closes it. */
+  /** Opens a version that this replica has applied, with its share. The caller closes it. */
   public StoreView view(SiteVersion version) {
-    return store.view(version.position(), facts.hiddenIn(version));
+    long last = lastStampOf(version).orElseThrow();
+    List<Long> hidden = new ArrayList<>(facts.hiddenIn(version));
+    LongStream.range(version.position() + 1, last).forEach(hidden::add);
+    return store.view(last, hidden);
+  }
+
+  /** False until this replica has adopted the share of a dealt load that the version releases. */
+  public boolean hasShareOf(SiteVersion version) {
+    return lastStampOf(version).filter(last -> last <= progress.position()).isPresent();
+  }
+
+  private Optional<Long> lastStampOf(SiteVersion version) {
+    Optional<Note> share = notes().shareReleasedBy(version);
+    return share.isEmpty()
+        ? Optional.of(version.position())
+        : share.filter(note -> note.getOutcome().getState() == RELEASED).map(Note::getPosition);
   }
 
   /** Whether this replica has the names of all the patients whom the version counts. */
@@ -259,7 +282,10 @@ public final class Contents {
               respelled > 0 // A part needs a stamp of its own.
                   ? WriteApplier.tryAgain("the site was being upgraded; send the part again")
                   : writes.writePart(stamp, command.getFormat(), command.getPart()));
-      case DECISIONS -> writes.decide(stamp, command.getDecisions());
+      case DECISIONS -> {
+        writes.decide(stamp, command.getDecisions());
+        loads.pledgedLoad().ifPresent(share -> endPledgeIfDecided(stamp, share, keptOut));
+      }
       case SETTLEMENTS -> {
         writes.settleOldParts(stamp, command.getSettlements().getReleasedStampsList(), true);
         writes.settleOldParts(stamp, command.getSettlements().getDroppedStampsList(), false);
@@ -275,14 +301,20 @@ public final class Contents {
         loads.stage(command.getStageLoad(), entry.attachments());
       }
       case ADOPT_LOAD -> verdicts.add(adopt(stamp, command.getAdoptLoad(), keptOut));
-      case ERASURE ->
-          erasePatients(stamp, sources.erase(stamp, command.getErasure(), store, expiredBefore));
+      case PLEDGE_LOAD -> verdicts.add(pledge(stamp, command.getPledgeLoad(), keptOut));
+      case ERASURE -> {
+        var unused =
+            RoaringBitmap.bitmapOf(
+                sources.erase(stamp, command.getErasure(), store, expiredBefore));
+        unused.andNot(loads.pledgedPatients());
+        erasePatients(stamp, unused.toArray());
+      }
       case WITHDRAWALS -> withdrawals().add(stamp, command.getWithdrawals());
       case PURGE -> purge(stamp, command.getPurge(), /* takesHolds= */ keepsErasedOut);
       case SCRUBBED_THROUGH -> withdrawals().noteScrub(stamp, command.getScrubbedThrough());
       case FILLER -> {}
       case HOLD_LOAD -> verdicts.add(loads.hold(command.getHoldLoad(), expiredBefore, keptOut));
-      case DROP_LOAD -> loads.drop(command.getDropLoad());
+      case DROP_LOAD -> loads.dropUnlessPledged(command.getDropLoad());
       case EXPIRE_BEFORE -> {
         expiredBefore = Math.max(expiredBefore, command.getExpireBefore());
         store.expireBefore(expiredBefore);
@@ -298,16 +330,57 @@ public final class Contents {
     return verdicts;
   }
 
-  /**
-   * Other sites count on a sealed load, so it is adopted, and loses its erased patients at once.
-   */
-  private Verdict adopt(long stamp, long loadId, Withdrawals keptOut) {
-    withdrawals().noteLoad(stamp, stamp);
-    RoaringBitmap erased = loads.erasedIn(loadId, keptOut);
-    if (!erased.isEmpty() && !loads.isSealed(loadId)) {
-      loads.drop(loadId);
+  private Verdict pledge(long stamp, PledgeLoad pledge, Withdrawals keptOut) {
+    long loadId = pledge.getLoadId();
+    Optional<Long> repeated = notes().stampOf(pledge.getDeal());
+    if (repeated.isPresent()) {
+      return Verdict.newBuilder().setPartStamp(repeated.get()).build();
+    } else if (loads.pledgedLoad().isPresent()) {
+      return WriteApplier.tryAgain(StagedLoads.PLEDGED);
+    } else if (dropIfErased(loadId, keptOut)) {
       return WriteApplier.tryAgain(StagedLoads.ERASED_MEANWHILE);
     }
+    Verdict verdict = loads.pledge(stamp, loadId, expiredBefore);
+    if (loads.pledgedLoad().isEmpty()) {
+      return verdict;
+    }
+    int rows = Ints.saturatedCast(verdict.getStored() + verdict.getRemoved());
+    notes().addShare(stamp, pledge.getDeal(), rows, pledge.getTimeMillis());
+    facts.countChanged(rows);
+    return Verdict.newBuilder().setPartStamp(stamp).build();
+  }
+
+  private void endPledgeIfDecided(long stamp, StagedLoad share, Withdrawals keptOut) {
+    Optional<Outcome> outcome = notes().outcomeOf(share.getPledgedAt());
+    if (outcome.isPresent() && outcome.get().getState() == RELEASED) {
+      withdrawals().noteLoad(stamp, stamp);
+      var _ = adoptLessErased(stamp, share.getLoadId(), keptOut);
+    } else if (outcome.isPresent()) {
+      loads.drop(share.getLoadId());
+    }
+  }
+
+  private Verdict adopt(long stamp, long loadId, Withdrawals keptOut) {
+    withdrawals().noteLoad(stamp, stamp);
+    if (loads.pledgePutsOff(loadId)) {
+      return WriteApplier.tryAgain(StagedLoads.PLEDGED);
+    }
+    return dropIfErased(loadId, keptOut)
+        ? WriteApplier.tryAgain(StagedLoads.ERASED_MEANWHILE)
+        : adoptLessErased(stamp, loadId, keptOut);
+  }
+
+  /** Other sites count on a sealed load, so it goes on, and loses its erased patients at once. */
+  private boolean dropIfErased(long loadId, Withdrawals keptOut) {
+    boolean drops = !loads.isSealed(loadId) && !loads.erasedIn(loadId, keptOut).isEmpty();
+    if (drops) {
+      loads.drop(loadId);
+    }
+    return drops;
+  }
+
+  private Verdict adoptLessErased(long stamp, long loadId, Withdrawals keptOut) {
+    RoaringBitmap erased = loads.erasedIn(loadId, keptOut);
     Verdict verdict = loads.adopt(stamp, loadId, expiredBefore, writes::verdict);
     var purge = PurgePatients.newBuilder().setErasedInList(keptOut.id().erased());
     purge(stamp, purge.addAllPatients(erased).build(), /* takesHolds= */ true);

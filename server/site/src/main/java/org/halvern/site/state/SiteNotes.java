@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.halvern.ledger.wire.Note;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.SiteVersion;
@@ -68,6 +69,7 @@ public final class SiteNotes {
   /** The first part with one of these stamps that has taken effect. */
   public synchronized Optional<Outcome> releasedIn(Range<Long> partStamps) {
     return Maps.subMap(settlements, partStamps).values().stream()
+        .filter(note -> !note.getIsShare())
         .map(Note::getOutcome)
         .filter(part -> part.getState() == Outcome.State.RELEASED)
         .findFirst();
@@ -97,6 +99,20 @@ public final class SiteNotes {
     }
     hidden.removeAll(Set.copyOf(version.releasedParts()));
     return hidden;
+  }
+
+  /** The part that stands for the site's pledged load. */
+  public synchronized Optional<Outcome> waitingShare() {
+    return waiting.values().stream().filter(Note::getIsShare).map(Note::getOutcome).findAny();
+  }
+
+  /** The latest note of a share that the version releases, and that was pledged at its position. */
+  synchronized Optional<Note> shareReleasedBy(SiteVersion version) {
+    return version.releasedParts().stream()
+        .flatMap(stamp -> Stream.ofNullable(waiting.getOrDefault(stamp, settlements.get(stamp))))
+        .filter(Note::getIsShare)
+        .filter(note -> isArrival(note) || note.getPosition() > version.position())
+        .findAny();
   }
 
   /** The rows of the parts that the log had not settled by a position. */
@@ -140,18 +156,26 @@ public final class SiteNotes {
   }
 
   void addArrival(long stamp, CorrectionPart part, int rows, long timeMillis) {
+    add(arrivalOf(stamp, part, rows, timeMillis));
+  }
+
+  void addShare(long stamp, CorrectionPart deal, int rows, long timeMillis) {
+    add(arrivalOf(stamp, deal, rows, timeMillis).setIsShare(true));
+  }
+
+  private static Note.Builder arrivalOf(
+      long stamp, CorrectionPart part, int rows, long timeMillis) {
     Outcome.Builder arrival =
         Outcome.newBuilder()
             .setStamp(stamp)
             .setCorrectionId(part.getCorrectionId())
             .addAllSites(part.getSitesList())
             .setContentHash(part.getContentHash());
-    add(
-        Note.newBuilder()
-            .setPosition(stamp)
-            .setOutcome(arrival)
-            .setRows(rows)
-            .setTimeMillis(timeMillis));
+    return Note.newBuilder()
+        .setPosition(stamp)
+        .setOutcome(arrival)
+        .setRows(rows)
+        .setTimeMillis(timeMillis);
   }
 
   /** Records a decision of the ledger, and returns whether it settles a part that waited. */
@@ -163,7 +187,12 @@ public final class SiteNotes {
               .setState(decision.getState())
               .setReason(decision.getReason())
               .setWhole(decision.getWhole());
-      add(Note.newBuilder().setPosition(position).setOutcome(settled).setRows(arrival.getRows()));
+      add(
+          Note.newBuilder()
+              .setPosition(position)
+              .setOutcome(settled)
+              .setRows(arrival.getRows())
+              .setIsShare(arrival.getIsShare()));
     } else if (decision.getStamp() == 0
         && (decision.getMustNote() || !dropped.containsKey(decision.getCorrectionId()))) {
       add(Note.newBuilder().setPosition(position).setOutcome(decision));

@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +18,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Hold;
@@ -46,8 +51,9 @@ import org.roaringbitmap.RoaringBitmap;
  * because one replica took them for orphans.
  *
  * <p>Between the two, a command may <i>seal</i> its load. That judges it as adoption would, and
- * puts off corrections of the rows that it removes, so that several sites can adopt their shares
- * together.
+ * puts off corrections of the rows that it removes. It may then <i>pledge</i> it, after which only
+ * the ledger's decision adopts or drops it, and all that could change its verdict is put off
+ * (journal/a-whole-deal.md).
  */
 public final class StagedLoads {
   static final String SAVED_PREFIX = "staged-";
@@ -56,9 +62,16 @@ public final class StagedLoads {
   public static final String ERASED_MEANWHILE =
       "a patient of the load was erased meanwhile; send it again";
 
-  private static final String NOT_STAGED = "the load is no longer staged";
+  /** A load that gets this verdict is still staged. */
+  public static final String PLEDGED = "a dealt load is being saved; send it again";
 
-  private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {}
+  static final String NOT_STAGED = "the load is no longer staged";
+
+  private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {
+    boolean isPledged() {
+      return load.getPledgedAt() > 0;
+    }
+  }
 
   private final Path parent;
   private final EventStore store;
@@ -109,7 +122,7 @@ public final class StagedLoads {
   /** The loads that wait for nothing but their second entry, each with its last sign of life. */
   public List<HoldLoad> prepared() {
     return staged.values().stream()
-        .filter(load -> load.prepared().isDone())
+        .filter(load -> load.prepared().isDone() && !load.isPledged())
         .map(load -> load.load().getHold().toBuilder().setLoadId(load.load().getLoadId()).build())
         .toList();
   }
@@ -159,7 +172,7 @@ public final class StagedLoads {
     if (before == null) {
       return WriteApplier.tryAgain(NOT_STAGED);
     }
-    if (hold.getStep() > before.load().getHold().getStep()) {
+    if (!before.isPledged() && hold.getStep() > before.load().getHold().getStep()) {
       long loadId = hold.getLoadId();
       if (hold.getSeals() && !isSealed(loadId) && !erasedIn(loadId, keptOut).isEmpty()) {
         drop(loadId);
@@ -179,6 +192,85 @@ public final class StagedLoads {
       }
     }
     return Verdict.newBuilder().setStored(0).build();
+  }
+
+  /** Gives the verdict that adoption would. A load that could not count is dropped. */
+  Verdict pledge(long stamp, long loadId, long expiredBefore) {
+    Verdict verdict =
+        judge(
+            loadId,
+            expiredBefore,
+            load -> withRowsThatMustBeNew(load, test -> store.tryOut(stamp, bulkOf(load), test)),
+            (load, outcome) -> {
+              if (outcome instanceof BatchOutcome.Applied) {
+                StagedLoad pledged = load.load().toBuilder().setPledgedAt(stamp).build();
+                staged.put(loadId, new Staged(pledged, load.folder(), load.prepared()));
+              }
+              return WriteApplier.verdictOn(outcome).build();
+            });
+    dropUnlessPledged(loadId);
+    return verdict;
+  }
+
+  /** There is at most one. */
+  private Optional<Staged> pledged() {
+    return staged.values().stream().filter(Staged::isPledged).findAny();
+  }
+
+  Optional<StagedLoad> pledgedLoad() {
+    return pledged().map(Staged::load);
+  }
+
+  /** Whether the part with this stamp stands for the load. */
+  public boolean isPledged(long loadId, long stamp) {
+    return pledgedLoad()
+        .filter(load -> load.getLoadId() == loadId && load.getPledgedAt() == stamp)
+        .isPresent();
+  }
+
+  /** The numbers that the pledged load counts on. */
+  RoaringBitmap pledgedPatients() {
+    return pledged()
+        .map(load -> bulkOf(load).patientsWhere((_, _) -> true))
+        .orElseGet(RoaringBitmap::new);
+  }
+
+  /** Whether the load must wait for a pledge to end. Only an unrelated file that adds need not. */
+  boolean pledgePutsOff(long loadId) {
+    Staged load = staged.get(loadId);
+    Staged share = pledged().orElse(null);
+    if (load == null || share == null) {
+      return false;
+    }
+    SourceChange change = load.load().getChange();
+    Set<String> changing = new HashSet<>(share.load().getChange().getEmptiedList());
+    changing.add(share.load().getChange().getSource());
+    return load.isPledged()
+        || !change.getSource().isEmpty()
+        || changing.contains(change.getAddedTo())
+        || !Collections.disjoint(changing, change.getCorrectedList())
+        || !Collections.disjoint(changing, change.getHeldList())
+        || bulkOf(load).meets(bulkOf(share));
+  }
+
+  /** Whether the write has an event that the pledged load stores or removes. */
+  boolean pledgePutsOff(List<Event> write) {
+    Staged share = pledged().orElse(null);
+    if (share == null) {
+      return false;
+    }
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder finder = stored.new Finder()) {
+      return write.stream()
+          .anyMatch(
+              event ->
+                  bulkOf(share).has(event.id())
+                      || removes(share, event)
+                      || finder
+                          .find(event.id())
+                          .filter(old -> removes(share, old.event()))
+                          .isPresent());
+    }
   }
 
   /** The numbers of the load's patients whom the list erases. */
@@ -263,54 +355,60 @@ public final class StagedLoads {
    */
   Verdict adopt(
       long stamp, long loadId, long expiredBefore, Function<BatchOutcome, Verdict> verdictOf) {
-    Staged load = staged.get(loadId);
-    if (load == null) {
-      // It was dropped, or this entry is a repeat.
-      return WriteApplier.tryAgain(NOT_STAGED);
-    }
     try {
-      SourceChange change = load.load().getChange();
-      Optional<Verdict> objection = objectionTo(load, expiredBefore);
-      if (objection.isPresent()) {
-        return objection.get();
-      }
-      BatchOutcome outcome = adoptUnlessUnheld(stamp, load).orElse(null);
-      if (outcome == null
-          || (change.getRevisesCorrections() && outcome instanceof BatchOutcome.Conflict)) {
-        return WriteApplier.tryAgain("some of its events were written meanwhile; send it again");
-      }
-      if (outcome instanceof BatchOutcome.Applied applied) {
-        sources.noteAdopted(stamp, change, applied.removed() > 0);
-      }
-      return finished.note(stamp, change, verdictOf.apply(outcome));
+      return judge(
+          loadId,
+          expiredBefore,
+          load -> storeRows(stamp, load),
+          (load, outcome) -> {
+            SourceChange change = load.load().getChange();
+            if (outcome instanceof BatchOutcome.Applied applied) {
+              sources.noteAdopted(stamp, change, applied.removed() > 0);
+            }
+            return finished.note(stamp, change, verdictOf.apply(outcome));
+          });
     } finally {
       drop(loadId);
     }
   }
 
-  /**
-   * Empty if it repeats an event that came after its comparison, and so lacks a holder's row, or if
-   * a correction that it revises has been revised since.
-   */
-  private Optional<BatchOutcome> adoptUnlessUnheld(long stamp, Staged load) {
-    PreparedBulk bulk = bulkOf(load);
-    if (!load.load().getChange().getHoldsRepeats()) {
-      return Optional.of(store.adopt(stamp, bulk));
+  /** A pledged load has been judged already. */
+  private Verdict judge(
+      long loadId,
+      long expiredBefore,
+      Function<Staged, Optional<BatchOutcome>> askStore,
+      BiFunction<Staged, BatchOutcome, Verdict> conclude) {
+    Staged load = staged.get(loadId);
+    if (load == null) {
+      // It was dropped, or this entry is a repeat.
+      return WriteApplier.tryAgain(NOT_STAGED);
     }
-    try (NewestRows stored = store.newestRows();
-        NewestRows.Finder finder = stored.new Finder()) {
-      SourceChange change = load.load().getChange();
+    Optional<Verdict> objection =
+        load.isPledged() ? Optional.empty() : objectionTo(load, expiredBefore);
+    if (objection.isPresent()) {
+      return objection.get();
+    }
+    BatchOutcome outcome = askStore.apply(load).orElse(null);
+    if (outcome == null
+        || (load.load().getChange().getRevisesCorrections()
+            && outcome instanceof BatchOutcome.Conflict)) {
+      return WriteApplier.tryAgain("some of its events were written meanwhile; send it again");
+    }
+    return conclude.apply(load, outcome);
+  }
+
+  private Optional<BatchOutcome> storeRows(long stamp, Staged load) {
+    PreparedBulk bulk = bulkOf(load);
+    SourceChange change = load.load().getChange();
+    try (NewestRows before = store.newestRows();
+        NewestRows.Finder finder = before.new Finder()) {
       Optional<BatchOutcome> outcome =
-          store.adopt(
-              stamp,
-              bulk,
-              sent ->
-                  (change.getRevisesCorrections() && sent.revision() > 1 && !sent.deleted())
-                      || finder
-                          .find(sent.id())
-                          .flatMap(first -> Hold.of(sent, first.event(), Original.isDue(sent)))
-                          .isPresent());
-      if (change.getHoldsRevised() && outcome.orElse(null) instanceof BatchOutcome.Applied) {
+          load.isPledged()
+              ? Optional.of(store.adoptRegardless(stamp, bulk))
+              : withRowsThatMustBeNew(load, test -> store.adopt(stamp, bulk, test));
+      if (change.getHoldsRepeats()
+          && change.getHoldsRevised()
+          && outcome.orElse(null) instanceof BatchOutcome.Applied) {
         RepeatedEvents revised = RepeatedEvents.revisedBy(bulk, change, finder, store);
         if (!revised.holds().isEmpty()) {
           var _ = store.apply(stamp, revised.holds());
@@ -318,6 +416,34 @@ public final class StagedLoads {
         }
       }
       return outcome;
+    }
+  }
+
+  /**
+   * Empty if it repeats an event that came after its comparison, and so lacks a holder's row, or if
+   * a correction that it revises has been revised since.
+   */
+  private Optional<BatchOutcome> withRowsThatMustBeNew(
+      Staged load, Function<Predicate<Event>, Optional<BatchOutcome>> askStore) {
+    SourceChange change = load.load().getChange();
+    if (!change.getHoldsRepeats()) {
+      return askStore.apply(_ -> false);
+    }
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder finder = stored.new Finder()) {
+      return askStore.apply(
+          sent ->
+              (change.getRevisesCorrections() && sent.revision() > 1 && !sent.deleted())
+                  || finder
+                      .find(sent.id())
+                      .flatMap(first -> Hold.of(sent, first.event(), Original.isDue(sent)))
+                      .isPresent());
+    }
+  }
+
+  void dropUnlessPledged(long loadId) {
+    if (pledgedLoad().filter(load -> load.getLoadId() == loadId).isEmpty()) {
+      drop(loadId);
     }
   }
 

@@ -168,6 +168,8 @@ final class WriteApplier {
     }
     if (loads.sealsAnyOf(events)) {
       return tryAgain(StagedLoads.SEALED);
+    } else if (loads.pledgePutsOff(events)) {
+      return tryAgain(StagedLoads.PLEDGED);
     }
     // The ledger is told every numbered name, so a write is judged before it gives any.
     Optional<BatchOutcome> refusal =
@@ -227,19 +229,16 @@ final class WriteApplier {
 
   /** Also counts the rows that were changed. */
   Verdict verdict(BatchOutcome outcome) {
+    Verdict.Builder verdict = verdictOn(outcome);
+    facts.countChanged(verdict.getStored() + verdict.getRemoved());
+    return verdict.setPartsWaiting(verdict.hasConflict() && facts.notes.waitingCount() > 0).build();
+  }
+
+  static Verdict.Builder verdictOn(BatchOutcome outcome) {
     return switch (outcome) {
-      case BatchOutcome.Applied applied -> {
-        facts.countChanged(applied.stored() + applied.removed());
-        yield Verdict.newBuilder()
-            .setStored(applied.stored())
-            .setRemoved(applied.removed())
-            .build();
-      }
-      case BatchOutcome.Conflict conflict ->
-          Verdict.newBuilder()
-              .setConflict(conflict.message())
-              .setPartsWaiting(facts.notes.waitingCount() > 0)
-              .build();
+      case BatchOutcome.Applied applied ->
+          Verdict.newBuilder().setStored(applied.stored()).setRemoved(applied.removed());
+      case BatchOutcome.Conflict conflict -> Verdict.newBuilder().setConflict(conflict.message());
     };
   }
 

@@ -375,6 +375,15 @@ public final class BulkLoader {
     return hold.getSeals() ? commits.lateCorrectionsOf(hold.getLoadId()).leftRows(site) : List.of();
   }
 
+  /** Has a held load count if, and as soon as, each of the deal's sites has pledged one. */
+  public void pledge(long heldId, CorrectionScope deal) throws IOException {
+    erasingNamesIfRefused(
+        () -> {
+          commits.pledge(heldId, deal);
+          return deal;
+        });
+  }
+
   /** Sets a sealed load against rows that have left this site or another. */
   public Doubts doubtsOf(String site, long heldId, List<LeftRow> rows) {
     commits.catchUp();
@@ -390,7 +399,7 @@ public final class BulkLoader {
   }
 
   /** Removes all of a source's rows. */
-  public LoadReport unload(ChangeRequest asked) throws IOException {
+  public LoadOutcome unload(ChangeRequest asked, Extent extent) throws IOException {
     catchUp();
     String name = asked.source();
     SourceChange change =
@@ -401,7 +410,7 @@ public final class BulkLoader {
             .build();
     Optional<Logged> precedent = commits.precedent(change);
     if (precedent.isPresent()) {
-      return commits.report(precedent.get());
+      return new LoadOutcome(commits.report(precedent.get()));
     }
     requireKnown(name);
     return inScratchFolder(
@@ -416,8 +425,16 @@ public final class BulkLoader {
           }
           SourceChange.Builder withHolders = change.toBuilder();
           handOver.describeIn(withHolders);
-          return commits.report(
-              commits.commit(Folders.list(folder.resolve(FILES)), withHolders.build(), () -> {}));
+          List<Path> files = Folders.list(folder.resolve(FILES));
+          if (extent == Extent.SAVE) {
+            return new LoadOutcome(
+                commits.report(commits.commit(files, withHolders.build(), () -> {})));
+          }
+          String id = Long.toString(commits.stage(files, withHolders.build(), () -> {}));
+          List<String> remarks = HandOver.remarks(withHolders.getCounts().getStayingMap());
+          return new LoadOutcome(
+              new LoadReport(0, 0, 0, 0, 0, remarks, List.of()),
+              new LoadOutcome.Pending(id, List.of(), List.of()));
         });
   }
 
@@ -455,6 +472,7 @@ public final class BulkLoader {
     } catch (IOException e) {
       throw new Refusal(ErrorCode.NO_LEDGER, String.valueOf(e.getMessage()));
     }
+    commits.learnOutcomeOfDeal();
   }
 
   private long appliedPosition() {

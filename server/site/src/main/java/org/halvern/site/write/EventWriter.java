@@ -232,12 +232,7 @@ public final class EventWriter {
 
   /** Withdraws a correction for good, or refuses with {@code CONFLICT} if it has taken effect. */
   public void withdraw(String correctionId) {
-    Deadline deadline = Deadline.after(TIMEOUT);
-    // The ledger must know this site's parts, and with them which other sites have a say.
-    log.siblings().cover(log.record(SiteLog.nothing(), deadline), deadline);
-    Standing standing = deadline.await(log.ledger().withdraw(correctionId), SiteLog.LEDGER_LATE);
-    var _ = log.settle(standing, deadline);
-    if (standing.getOutcomes(0).getState() == Outcome.State.RELEASED) {
+    if (log.withdraw(correctionId, Deadline.after(TIMEOUT)).getState() == Outcome.State.RELEASED) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           "the correction has taken effect; undo it with another that has higher revisions");

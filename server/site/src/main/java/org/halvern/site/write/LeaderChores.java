@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import org.halvern.ledger.SiteReport;
+import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
@@ -23,6 +25,9 @@ public final class LeaderChores {
   /** How often a site with nothing to report asks which of its versions have expired. */
   private static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(15);
 
+  /** A command pledges all shares within moments, and other loads wait meanwhile. */
+  private static final Duration LONGEST_PLEDGE = Duration.ofSeconds(20);
+
   private final SiteLog log;
   private final SiteState state;
   private final Reporter reporter;
@@ -30,6 +35,8 @@ public final class LeaderChores {
   private final Duration orphanAge;
   private final Map<HoldLoad, Deadline> orphanedAt = new HashMap<>();
   private Deadline idleReport = Deadline.now();
+  private String lastDeal = "";
+  private Deadline endOfDeal = Deadline.now();
 
   /**
    * @param ledgerEpoch the highest that this replica has heard of
@@ -57,6 +64,7 @@ public final class LeaderChores {
       dropOrphans(contents.loads().prepared(), deadline);
       report(contents, deadline);
       respell(contents, deadline);
+      contents.notes().waitingShare().ifPresent(share -> withdrawIfOld(share, deadline));
     } else {
       idleReport = Deadline.now();
     }
@@ -96,6 +104,15 @@ public final class LeaderChores {
           log.record(Command.newBuilder().setExpireBefore(contents.expiredBefore()), deadline);
       log.replica().await(mark, deadline.left());
       report(contents, deadline);
+    }
+  }
+
+  private void withdrawIfOld(Outcome share, Deadline deadline) {
+    if (!share.getCorrectionId().equals(lastDeal)) {
+      lastDeal = share.getCorrectionId();
+      endOfDeal = Deadline.after(Comparators.min(orphanAge, LONGEST_PLEDGE));
+    } else if (endOfDeal.passed()) {
+      var _ = log.withdraw(lastDeal, deadline);
     }
   }
 

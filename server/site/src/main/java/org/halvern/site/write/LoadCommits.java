@@ -6,7 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.halvern.formats.source.LoadReport;
+import org.halvern.ledger.wire.Outcome;
+import org.halvern.ledger.wire.Standing;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -15,13 +19,16 @@ import org.halvern.site.proto.Command;
 import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
+import org.halvern.site.proto.PledgeLoad;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.state.Commands;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.LateCorrections;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.StagedLoads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +36,8 @@ import org.slf4j.LoggerFactory;
 record LoadCommits(SiteLog log, SiteState state) {
   private static final Logger LOG = LoggerFactory.getLogger(LoadCommits.class);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration DEAL_PAUSE = Duration.ofMillis(100);
 
   private static final String CHANGED =
       "the source has been loaded or unloaded since that generation";
@@ -100,10 +109,65 @@ record LoadCommits(SiteLog log, SiteState state) {
         log.commit(Command.newBuilder().setHoldLoad(hold), Deadline.after(COMMIT_TIMEOUT));
     Verdict verdict = logged.getVerdict();
     if (!verdict.hasStored() || verdict.getRepeated()) {
-      throw new Refusal(
-          ErrorCode.SOURCE_CHANGED, verdict.hasTryAgain() ? verdict.getTryAgain() : CHANGED);
+      throw noLongerHeld(verdict);
     }
     log.replica().await(SiteLog.markOf(logged), COMMIT_TIMEOUT);
+  }
+
+  /** Is refused as {@link #adoptHeld} is. Returns once the ledger has the pledge. */
+  void pledge(long loadId, CorrectionScope deal) {
+    if (!log.replica().hasSwitched()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "a site takes part in a deal only once all of its replicas are upgraded");
+    }
+    PledgeLoad.Builder pledge =
+        PledgeLoad.newBuilder()
+            .setLoadId(loadId)
+            .setDeal(deal.partWith(LongStream.of(loadId)))
+            .setTimeMillis(System.currentTimeMillis());
+    Logged logged = commitAfterDeals(Command.newBuilder().setPledgeLoad(pledge), COMMIT_TIMEOUT);
+    Verdict verdict = logged.getVerdict();
+    if (verdict.hasConflict()) {
+      throw new Refusal(Refusal.Kind.CONFLICT, verdict.getConflict());
+    } else if (!verdict.hasPartStamp()) {
+      throw noLongerHeld(verdict);
+    }
+    log.cover(logged, Deadline.after(EventWriter.TIMEOUT));
+  }
+
+  /** Has this replica apply the outcome of a pledged load, if the ledger has decided it. */
+  void learnOutcomeOfDeal() {
+    if (state.contents().notes().waitingShare().isPresent()) {
+      Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
+      Standing standing = deadline.await(log.ledger().standing(), SiteLog.LEDGER_LATE);
+      var floor = new Mark(standing.getFloor().getPosition(), standing.getFloor().getHash());
+      log.replica().await(log.settle(standing, deadline).orElse(floor), COMMIT_TIMEOUT);
+    }
+  }
+
+  /** Commits a load's entry, and does so again after each pledge that puts it off. */
+  private Logged commitAfterDeals(Command.Builder command, Duration timeout) {
+    Deadline deadline = Deadline.after(timeout);
+    while (true) {
+      Logged logged = log.commit(command, deadline);
+      if (!logged.getVerdict().getTryAgain().equals(StagedLoads.PLEDGED)) {
+        return logged;
+      }
+      log.replica().await(SiteLog.markOf(logged), deadline.left());
+      learnOutcomeOfDeal();
+      while (state.contents().notes().waitingShare().isPresent()) {
+        if (deadline.passed()) {
+          throw new Refusal(Refusal.Kind.UNAVAILABLE, StagedLoads.PLEDGED);
+        }
+        LockSupport.parkNanos(DEAL_PAUSE.toNanos());
+      }
+    }
+  }
+
+  private static Refusal noLongerHeld(Verdict verdict) {
+    return new Refusal(
+        ErrorCode.SOURCE_CHANGED, verdict.hasTryAgain() ? verdict.getTryAgain() : CHANGED);
   }
 
   LateCorrections lateCorrectionsOf(long loadId) {
@@ -121,10 +185,25 @@ record LoadCommits(SiteLog log, SiteState state) {
     return after;
   }
 
+  /** A pledged load takes its whole deal with it, unless that has taken effect. */
   void drop(long loadId) {
     Mark dropped =
         log.record(Command.newBuilder().setDropLoad(loadId), Deadline.after(COMMIT_TIMEOUT));
     log.replica().await(dropped, COMMIT_TIMEOUT);
+    Contents contents = state.contents();
+    Optional<Outcome> share =
+        contents
+            .notes()
+            .waitingShare()
+            .filter(part -> contents.loads().isPledged(loadId, part.getStamp()));
+    if (share.isPresent()) {
+      Outcome outcome =
+          log.withdraw(share.get().getCorrectionId(), Deadline.after(EventWriter.TIMEOUT));
+      catchUp();
+      if (outcome.getState() == Outcome.State.RELEASED) {
+        throw new Refusal(Refusal.Kind.CONFLICT, "the load has taken effect at all of its sites");
+      }
+    }
   }
 
   /** What the log would say of the change, if this replica can tell without logging it. */
@@ -165,7 +244,7 @@ record LoadCommits(SiteLog log, SiteState state) {
   }
 
   private Logged adopt(long loadId, Duration timeout) {
-    return log.commit(Command.newBuilder().setAdoptLoad(loadId), Deadline.after(timeout));
+    return commitAfterDeals(Command.newBuilder().setAdoptLoad(loadId), timeout);
   }
 
   private static Duration timeoutFor(List<Path> files) {

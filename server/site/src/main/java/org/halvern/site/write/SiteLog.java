@@ -1,6 +1,7 @@
 package org.halvern.site.write;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.halvern.ledger.SiteLedger;
@@ -115,15 +116,32 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
     }
   }
 
-  /** Logs the ledger's final decisions, if it has made any, and returns the entry's mark. */
+  /**
+   * Logs the ledger's final decisions, if it has made any, and returns the last entry's mark. A
+   * deal's comes first and alone, since some versions see its stamp and not those before it.
+   */
   Optional<Mark> settle(Standing standing, Deadline deadline) {
-    Decisions.Builder decisions = Decisions.newBuilder();
-    standing.getOutcomesList().stream()
-        .filter(outcome -> outcome.getState() != Outcome.State.WAITING)
-        .forEach(outcome -> decisions.addOutcomes(outcome.toByteString()));
-    return decisions.getOutcomesCount() == 0
-        ? Optional.empty()
-        : Optional.of(record(Command.newBuilder().setDecisions(decisions), deadline));
+    Optional<Mark> last = Optional.empty();
+    for (boolean ofDeal : List.of(true, false)) {
+      Decisions.Builder decisions = Decisions.newBuilder();
+      standing.getOutcomesList().stream()
+          .filter(outcome -> outcome.getState() != Outcome.State.WAITING)
+          .filter(outcome -> SiteLedger.isOfDeal(outcome) == ofDeal)
+          .forEach(outcome -> decisions.addOutcomes(outcome.toByteString()));
+      if (decisions.getOutcomesCount() > 0) {
+        last = Optional.of(record(Command.newBuilder().setDecisions(decisions), deadline));
+      }
+    }
+    return last;
+  }
+
+  /** Withdraws a correction unless it has taken effect, and logs and returns its outcome. */
+  Outcome withdraw(String correctionId, Deadline deadline) {
+    // The ledger must know this site's parts, and with them which other sites have a say.
+    siblings.cover(record(nothing(), deadline), deadline);
+    Standing standing = deadline.await(ledger.withdraw(correctionId), LEDGER_LATE);
+    var _ = settle(standing, deadline);
+    return standing.getOutcomes(0);
   }
 
   /** Commits a command that has no verdict. */

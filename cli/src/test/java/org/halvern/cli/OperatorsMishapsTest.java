@@ -47,6 +47,16 @@ class OperatorsMishapsTest {
   }
 
   @Test
+  void anAdminsActWithAMistypedFieldIsRefused() {
+    for (var reply :
+        List.of(
+            CLUSTER.ask("ledger-1", "POST", "/v1/admin/sites/a/retire", "{\"dryRun\": true}"),
+            CLUSTER.ask("ledger-1", "POST", "/v1/admin/rebuild", "{\"lostSecrets\": true}"))) {
+      assertThat(reply.body()).contains("the fields of the body are");
+    }
+  }
+
+  @Test
   void theNextBackupRemovesOrNamesTheDraftOfAStoppedOne() throws Exception {
     try (Draft left = Draft.in(folder)) {
       Run next = CLUSTER.run("backup", "--site=a", folder.resolve("a.zip")).succeeded();

@@ -32,7 +32,8 @@ import picocli.CommandLine.Option;
     description = {
       "Rebuilds a ledger that has lost its disks, or was put back from a copy, from the sites.",
       "No event is lost. Every issued token becomes void, so run it only when 'halvern status' says"
-          + " to. Every ledger node must run, with whatever data it has left; those of this machine"
+          + " to, or after such a copy."
+          + " Every ledger node must run, with whatever data it has left; those of this machine"
           + " are started. A site that is down stays missing until it is back."
     })
 public final class RebuildLedgerCommand extends LedgerCommand {

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "vocabulary",
     description = {
-      "Loads the network's vocabulary: the names of codes, and the hierarchy behind UNDER.",
+      "Loads the network's vocabulary: codes' names and synonyms, and the hierarchy behind UNDER.",
       "It replaces the vocabulary for new snapshots; earlier ones keep theirs. Loading the same"
           + " one again changes nothing."
     })

@@ -38,7 +38,7 @@ public final class CodesCommand extends HalvernCommand {
 
   @Parameters(
       paramLabel = "WORD",
-      description = "Its stem must be in the code or its name, in any case.")
+      description = "Its stem must be in the code, its name or a synonym, in any case.")
   private List<String> words = List.of();
 
   @Override

@@ -106,10 +106,11 @@ final class AdminRoutes {
 
   private void retireSite(Context request, Principal who) throws IOException, InterruptedException {
     String site = request.pathParam("site");
+    boolean consents = givesUpWithdrawals(request);
     LedgerAdmin once = admin.under(RequestKey.of(request));
     if (!admin.withdrawals().getInDoubt() || isRetired(site)) {
       once.retireSite(who.name(), site);
-    } else if (givesUpWithdrawals(request)) {
+    } else if (consents) {
       once.retireSiteInDoubt(who.name(), site);
     } else {
       throw new Refusal(
@@ -139,7 +140,7 @@ final class AdminRoutes {
 
   private static boolean givesUpWithdrawals(Context request) throws IOException {
     return request.contentLength() > 0
-        && Json.readObject(request, MAX_BODY_BYTES).path("loseWithdrawals").booleanValue();
+        && Json.readObject(request, MAX_BODY_BYTES, List.of("loseWithdrawals")).path("loseWithdrawals").booleanValue();
   }
 
   /** Refuses a name that the ledger neither knows nor expects. */

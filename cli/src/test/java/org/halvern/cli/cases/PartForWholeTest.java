@@ -62,10 +62,11 @@ final class PartForWholeTest {
     Path group = export(3, whole.replace("$export", "Group/7/$export"));
     Path filtered =
         export(3, whole.replace("$export", "$export?_typeFilter=Observation%3Fcode%3D1"));
+    Path older = export(3, whole.replace("$export", "$export?_until=2020-01-01T00:00:00Z"));
     sites.load(export(4, whole), "--source", "old").succeeded();
     sites.load(group, "--source", "old").succeeded();
 
-    assertThat(List.of(replace(group), replace(filtered), insteadOfOld(group)))
+    assertThat(List.of(replace(group), replace(filtered), replace(older), insteadOfOld(group)))
         .allSatisfy(load -> assertThat(load.expect(2).err()).contains("filter"));
     sites.load(group, "--source", "old", "--replace", "--yes").succeeded();
     replace(export(2, whole.replace("$export", "Group/7/$export?_container=may"))).succeeded();

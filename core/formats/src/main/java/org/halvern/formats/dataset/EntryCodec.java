@@ -161,7 +161,10 @@ final class EntryCodec {
     out.writeUInt32NoTag(fact.role.ordinal());
     writeWhen(fact.start, out);
     writeWhen(fact.end, out);
-    writeWhen(fact.fallback, out);
+    for (When fallback : fact.fallbacks) {
+      writeWhen(fallback, out);
+    }
+    writeWhen(null, out);
     out.writeStringNoTag(fact.partOf);
     out.writeUInt32NoTag(fact.edge.ordinal());
     writePart(fact.part, out);
@@ -212,7 +215,9 @@ final class EntryCodec {
   private void readFact(CodedInputStream in, Entry entry) throws IOException {
     Fact fact = entry.add(ROLES[in.readUInt32()], readWhen(in));
     fact.end = readWhen(in);
-    fact.fallback = readWhen(in);
+    for (When fallback = readWhen(in); fallback != null; fallback = readWhen(in)) {
+      fact.orElse(fallback);
+    }
     fact.partOf = in.readString();
     fact.edge = EDGES[in.readUInt32()];
     fact.part = readPart(in);

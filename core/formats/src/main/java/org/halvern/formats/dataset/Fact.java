@@ -4,6 +4,7 @@ import static org.halvern.formats.table.When.fullTime;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.When;
@@ -47,7 +48,7 @@ public final class Fact {
 
   @Nullable When start;
   @Nullable When end;
-  @Nullable When fallback;
+  List<When> fallbacks = List.of();
   double age = Double.NaN;
   boolean open;
   boolean intensiveCare;
@@ -172,10 +173,12 @@ public final class Fact {
 
   /**
    * A date to take if there is neither a date nor an age, such as that of recording. A death
-   * without a date is not put before it.
+   * without a date is not put before it. Of several, the first that is no placeholder counts.
    */
   public Fact orElse(@Nullable When when) {
-    fallback = when;
+    if (when != null) {
+      fallbacks = Stream.concat(fallbacks.stream(), Stream.of(when)).toList();
+    }
     return this;
   }
 

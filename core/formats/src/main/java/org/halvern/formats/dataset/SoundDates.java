@@ -158,7 +158,7 @@ final class SoundDates {
       entry.note("it has no date, so the day on which the patient reached its age is taken");
       return atAge(birth, fact.age);
     }
-    When fallback = sound(fact.fallback);
+    When fallback = fallbackOf(fact);
     When noted = fallback == null ? ofVisit : fallback;
     When over = sound(fact.end) == null ? endByAge(fact) : fact.end;
     if (noted != null
@@ -247,7 +247,7 @@ final class SoundDates {
       }
       date = Math.max(date, (known.end == null ? known.start : known.end).date());
     }
-    When recorded = sound(fact.fallback);
+    When recorded = fallbackOf(fact);
     if (recorded != null) {
       date = Math.max(date, recorded.date());
       fact.tag(Tags.RECORDED, written(recorded));
@@ -309,5 +309,9 @@ final class SoundDates {
 
   private @Nullable When sound(@Nullable When when) {
     return when == null || when.date() >= YEAR_3000 || when.last().date() < earliest ? null : when;
+  }
+
+  private @Nullable When fallbackOf(Fact fact) {
+    return fact.fallbacks.stream().filter(when -> sound(when) != null).findFirst().orElse(null);
   }
 }

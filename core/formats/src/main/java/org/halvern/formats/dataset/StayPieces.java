@@ -16,16 +16,20 @@ final class StayPieces {
    * A visit with its parts.
    *
    * @param end of an open one, how far it is known to have lasted
+   * @param lacksWhole whether it is part of a visit that the data set does not have
    */
-  record Piece(Happening visit, @Nullable When end, boolean open) {
+  record Piece(Happening visit, @Nullable When end, boolean open, boolean lacksWhole) {
     private boolean finishes(Piece other) {
       boolean isWard = visit.fact.intensiveCare && !other.visit.fact.intensiveCare;
-      if (open || end == null || isWard || !visit.fact.partOf.isEmpty()) {
+      if (open || end == null || isWard || lacksWhole) {
         return false;
       }
       When known = other.end == null ? other.visit.start : other.end;
       if (known.date() != end.date()) {
         return known.date() < end.date();
+      }
+      if (other.visit.start.isBefore(visit.start)) {
+        return !end.isBefore(known);
       }
       // On that very day the patient may have moved on to the other's ward.
       return !end.isBefore(known)

@@ -29,6 +29,7 @@ public final class Stays {
     public Happening admission;
     @Nullable When end;
     boolean open;
+    private boolean lacksWhole;
     private final StayPieces pieces = new StayPieces();
 
     /** How far a stay with no discharge is known to have lasted. */
@@ -208,6 +209,7 @@ public final class Stays {
       Object whole = whole(visit, visits);
       Stay stay =
           byWhole.computeIfAbsent(whole, _ -> new Stay(whole instanceof Happening h ? h : visit));
+      stay.lacksWhole = !(whole instanceof Happening);
       if (visit != stay.admission) {
         // Whether a stay has ended is for the whole to say, where the data set has it.
         boolean wasOpen = stay.open;
@@ -240,7 +242,7 @@ public final class Stays {
     stays.sort(Comparator.comparing(stay -> stay.admission, BY_START));
     List<Stay> joined = new ArrayList<>();
     for (Stay stay : stays) {
-      var piece = new StayPieces.Piece(stay.admission, stay.end, stay.open);
+      var piece = new StayPieces.Piece(stay.admission, stay.end, stay.open, stay.lacksWhole);
       if (!joined.isEmpty() && joined.getLast().holdsStartOf(stay)) {
         joined.getLast().join(stay);
       } else {

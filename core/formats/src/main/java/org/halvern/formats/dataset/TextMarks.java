@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Settles the decimal mark of results in text that have two readings, as "1,250 mg/dL" has, by the
- * source's other texts. Any thread may tell it of one.
+ * source's other numbers that are written out. Any thread may tell it of one.
  */
 public final class TextMarks {
   // Among the kept notes.
@@ -24,12 +24,16 @@ public final class TextMarks {
 
   private static final Pattern NUMBER = Pattern.compile(TextResults.NUMBER);
 
+  /** A form's answer that boxes 1 and 2 were ticked looks like a number. */
+  private static final Pattern MAY_BE_LIST = Pattern.compile("[1-9]\\d?,[1-9]\\d?");
+
   /** Beside a number in one of these, the text gives none. */
   private static final List<String> TYPED_COLUMNS = List.of("value_as_number", "numeric_value");
 
   private final Map<String, String> earlier;
   private final Set<DecimalMark> seen = ConcurrentHashMap.newKeySet();
   private volatile boolean hasTwoReadings;
+  private volatile boolean hasCommaOrList;
   private volatile @Nullable DecimalMark settled;
 
   TextMarks(Map<String, String> notes) {
@@ -44,13 +48,19 @@ public final class TextMarks {
 
   void note(Row row, List<String> columns) {
     for (String column : columns) {
+      if (TYPED_COLUMNS.contains(column) && row.numbers().showMark()) {
+        String number = row.literal(column);
+        if (number.contains(",") || (number.contains(".") && !seen.contains(DecimalMark.POINT))) {
+          noteNumber(number, /* needsMark= */ false);
+        }
+      }
       String text = TextResults.FREE_COLUMNS.contains(column) ? row.literal(column) : "";
       if (isMarkedAmount(text)) {
         boolean isRead =
             TYPED_COLUMNS.stream()
                 .filter(columns::contains)
                 .allMatch(typed -> row.text(typed).isEmpty());
-        noteNumbers(text, isRead && row.notation().decimalMark() == null);
+        noteNumbers(text, row.notation(), isRead);
       }
     }
   }
@@ -64,7 +74,7 @@ public final class TextMarks {
 
   /** Of a text that is known to be an amount or a range. */
   public void noteNumbers(String text, Notation notation) {
-    noteNumbers(text, notation.decimalMark() == null);
+    noteNumbers(text, notation, /* isRead= */ true);
   }
 
   private static boolean isMarkedAmount(String text) {
@@ -72,19 +82,29 @@ public final class TextMarks {
         && TextResults.amount(text, DecimalMark.POINT) != null;
   }
 
-  private void noteNumbers(String text, boolean needsMark) {
+  private void noteNumbers(String text, Notation notation, boolean isRead) {
+    if (notation.decimalMark() != DecimalMark.COMMA && MAY_BE_LIST.matcher(text).matches()) {
+      if (notation.decimalMark() == null) {
+        hasCommaOrList = true;
+      }
+      return;
+    }
     // A unit such as mL/min/1.73m2 has a point in every country.
     Matcher number =
         NUMBER.matcher(text).region(0, text.contains("/") ? text.indexOf('/') : text.length());
     while (number.find()) {
-      String digits = number.group().replace('\u2212', '-');
-      double byPoint = WrittenNumbers.read(digits, DecimalMark.POINT);
-      double byComma = WrittenNumbers.read(digits, DecimalMark.COMMA);
-      if (Double.isNaN(byPoint) != Double.isNaN(byComma)) {
-        seen.add(Double.isNaN(byPoint) ? DecimalMark.COMMA : DecimalMark.POINT);
-      } else if (needsMark && Double.compare(byPoint, byComma) != 0) {
-        hasTwoReadings = true;
-      }
+      noteNumber(number.group(), isRead && notation.decimalMark() == null);
+    }
+  }
+
+  private void noteNumber(String number, boolean needsMark) {
+    String digits = number.replace('\u2212', '-');
+    double byPoint = WrittenNumbers.read(digits, DecimalMark.POINT);
+    double byComma = WrittenNumbers.read(digits, DecimalMark.COMMA);
+    if (Double.isNaN(byPoint) != Double.isNaN(byComma)) {
+      seen.add(Double.isNaN(byPoint) ? DecimalMark.COMMA : DecimalMark.POINT);
+    } else if (needsMark && Double.compare(byPoint, byComma) != 0) {
+      hasTwoReadings = true;
     }
   }
 
@@ -95,11 +115,14 @@ public final class TextMarks {
         seen.add(mark);
       }
     }
-    if (seen.size() > 1 && hasTwoReadings) {
+    boolean isInDoubt = seen.size() > 1 || (hasCommaOrList && !seen.contains(DecimalMark.COMMA));
+    if (isInDoubt
+        && (hasTwoReadings
+            || (settled == null && seen.isEmpty() && earlier.containsKey(TWO_READINGS)))) {
       intake
           .declared()
           .stop(
-              "some results in text have a number like 1,250 or 1.250, and the source's other texts have both decimal points and decimal commas."
+              "some results in text have a number like 1,250 or 1.250, and the source's other numbers do not settle its decimal mark."
                   + " Say which it has with --decimal point or --decimal comma");
     }
     hasTwoReadings |= earlier.containsKey(TWO_READINGS);

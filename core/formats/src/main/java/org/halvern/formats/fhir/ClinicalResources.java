@@ -66,6 +66,7 @@ record ClinicalResources(References references, Notation notation) {
       double age,
       double endAge,
       @Nullable When recorded,
+      @Nullable When ofRecord,
       @Nullable Long former,
       Map<String, String> tags) {}
 
@@ -126,14 +127,13 @@ record ClinicalResources(References references, Notation notation) {
   private Dates dates(Kind kind, JsonNode resource, JsonNode container) {
     JsonNode time = first(resource, kind.times.toArray(String[]::new));
     When start = Elements.start(time, notation);
-    When recorded = Elements.start(resource.path(kind.recorded), notation);
+    When ofRecord = Elements.start(resource.path(kind.recorded), notation);
     Long former = null;
     if (resource.equals(container)) {
-      former = fullTime(start) == null ? fullTime(recorded) : fullTime(start);
+      former = fullTime(start) == null ? fullTime(ofRecord) : fullTime(start);
     }
-    if (resource.has(Extensions.DATE)) {
-      recorded = Elements.start(resource.path(Extensions.DATE), notation);
-    }
+    When recorded = Elements.start(resource.path(Extensions.DATE), notation);
+    recorded = recorded == null ? ofRecord : recorded;
     Course course = Course.of(resource, notation);
     Map<String, String> tags = new HashMap<>(0);
     if (Elements.type(resource).equals("MedicationRequest")) {
@@ -186,7 +186,7 @@ record ClinicalResources(References references, Notation notation) {
       end = last;
     }
     boolean open = end == null && Double.isNaN(endAge) && goesOn(resource, time);
-    return new Dates(start, end, open, age, endAge, recorded, former, tags);
+    return new Dates(start, end, open, age, endAge, recorded, ofRecord, former, tags);
   }
 
   private JsonNode issueOfReport(JsonNode resource, JsonNode container) {
@@ -231,7 +231,8 @@ record ClinicalResources(References references, Notation notation) {
               .until(dates.end)
               .atAge(dates.age)
               .untilAge(dates.endAge)
-              .orElse(dates.recorded);
+              .orElse(dates.recorded)
+              .orElse(dates.ofRecord);
       if (dates.open) {
         fact.open();
       }

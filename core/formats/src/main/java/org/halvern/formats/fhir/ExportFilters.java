@@ -23,7 +23,8 @@ record ExportFilters(Map<String, String> notes) {
   private static final String NONE = "none";
   private static final String SEVERAL = "several";
   private static final Pattern SOME_PATIENTS = Pattern.compile("(?:^|/)((?:Group|Patient)/[^/]+)/");
-  private static final Pattern NARROWING = Pattern.compile("(patient|_elements)=.*");
+  private static final Pattern NARROWING =
+      Pattern.compile("(patient|_elements|_until|_till|_typePostFetchFilterUrl)=.*");
   private static final String TYPE_FILTER = "_typeFilter=";
   private static final Splitter SEARCHES = Splitter.onPattern(",(?=[A-Z][A-Za-z]+\\?)");
 

@@ -29,6 +29,10 @@ final class Extensions {
       Pattern.compile(
           "https?://hl7\\.org/fhir/(?:\\d\\.\\d/)?StructureDefinition/([^|]+)(?:\\|.*)?");
 
+  /** Reasons for a missing date of death, as FHIR and as HL7 version 3 spell them. */
+  private static final List<String> NO_WORD_OF_A_DEATH =
+      List.of("not-applicable", "not-asked", "unsupported", "NA", "NASK", "NI");
+
   private Extensions() {}
 
   /** Changes the resource and those that it contains, and returns it. */
@@ -40,8 +44,7 @@ final class Extensions {
         addEnd(resource);
         addAbsence(resource);
         resource.path("component").forEach(Extensions::addAbsence);
-      } else if (List.of("not-applicable", "not-asked")
-          .contains(whyAbsent(resource.path("_deceasedDateTime")))) {
+      } else if (NO_WORD_OF_A_DEATH.contains(whyAbsent(resource.path("_deceasedDateTime")))) {
         resource.remove("_deceasedDateTime");
       }
       resource.remove("extension");
@@ -122,7 +125,7 @@ final class Extensions {
   }
 
   private static String whyAbsent(JsonNode element) {
-    return text(find(element, "data-absent-reason").path("valueCode"));
+    return text(find(element, "data-absent-reason", "iso21090-nullFlavor").path("valueCode"));
   }
 
   private static JsonNode lengthOf(JsonNode period) {

@@ -63,6 +63,11 @@ public final class WrittenNumbers {
             || (known != DecimalMark.POINT && Bytes.contains(cells, (byte) '.')));
   }
 
+  /** Whether the mark is the file's own choice, and not the user's or that of a typed format. */
+  public boolean showMark() {
+    return stated == null;
+  }
+
   /** That of the numbers so far. */
   public DecimalMark mark() {
     return known == null ? usual : known;

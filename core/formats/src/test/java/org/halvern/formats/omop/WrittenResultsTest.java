@@ -46,6 +46,24 @@ class WrittenResultsTest {
   }
 
   @Test
+  void soDoTheNumbersThatTheFileSpellsOut() throws IOException {
+    assertThat(values(load(",,,\"<1,005\"", ",\"1,5\",,")))
+        .containsExactlyInAnyOrder("<1.005", "1.5");
+    assertThat(values(load(",,,>10.000", ",\"1,5\",,"))).containsExactlyInAnyOrder(">10000", "1.5");
+    assertThat(load(",,,\"1,250 mg/dL\"", ",,,\"1,3 mg/dL\"", ",1.5,,").intake.declared().stops())
+        .hasSize(1);
+  }
+
+  @Test
+  void anAnswerThatMayBeAListSettlesNoMark() throws IOException {
+    assertThat(load(",,,>1.030", ",,\"1,2\",").intake.declared().stops())
+        .singleElement()
+        .asString()
+        .contains("--decimal");
+    assertThat(values(load(",,,\"1,030\"", ",,\"0,2\","))).containsExactlyInAnyOrder("1.03", "0.2");
+  }
+
+  @Test
   void theOtherTextsSettleADecimalMarkOrStopTheLoad() throws IOException {
     String twoReadings = ",,,\"1,250 mg/dL\"";
     assertThat(values(load(twoReadings, ",,,\"1,3 mg/dL\"")))

@@ -140,7 +140,9 @@ final class AdminRoutes {
 
   private static boolean givesUpWithdrawals(Context request) throws IOException {
     return request.contentLength() > 0
-        && Json.readObject(request, MAX_BODY_BYTES, List.of("loseWithdrawals")).path("loseWithdrawals").booleanValue();
+        && Json.readObject(request, MAX_BODY_BYTES, List.of("loseWithdrawals"))
+            .path("loseWithdrawals")
+            .booleanValue();
   }
 
   /** Refuses a name that the ledger neither knows nor expects. */

@@ -71,7 +71,8 @@ record RebuildRoutes(
   }
 
   private void rebuild(Context request, Principal who) throws IOException {
-    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("voidTokens", "afterEpoch", "lostSecret"));
+    JsonNode body =
+        Json.readObject(request, MAX_BODY_BYTES, List.of("voidTokens", "afterEpoch", "lostSecret"));
     JsonNode after = body.path("afterEpoch");
     if (!after.isMissingNode()
         && !(after.isInt() && after.asInt() >= 0 && after.asInt() < MAX_EPOCH)) {

@@ -24,4 +24,6 @@ Both arguments rest on an answer being witnessed only by the site that asked. If
 
 Another model read both arguments again, and found no hole. Two further ideas were weighed on paper. Restarted and Steady could log that Down is away and must not count until they both agree, but a disk that is rolled back forgets that entry too. And a mark in shared memory could show that a volume is as the last process left it. That is safe, but ends neither outage after a reboot, which is when most nodes restart at once.
 
+**Ways out.** `status` names both: start the silent nodes, on empty folders if need be. `RestartedLedgerTest` tries them.
+
 **Tests.** `RestartedLedgerTest.aDeadSiteDoesNotHoldUpTwoLedgerNodes` and `aSitesLastReplicaStillAnswers`, both expected to fail. `RollbackTest` has the runs that must stay safe.

@@ -23,6 +23,7 @@ import org.halvern.cli.admin.RestoreCommand;
 import org.halvern.cli.admin.RetireSiteCommand;
 import org.halvern.cli.admin.SnapshotsCommand;
 import org.halvern.cli.admin.StatusCommand;
+import org.halvern.cli.admin.StopWaitingCommand;
 import org.halvern.cli.admin.TokenCommand;
 import org.halvern.cli.admin.UpCommand;
 import org.halvern.cli.admin.WithdrawCommand;
@@ -81,6 +82,7 @@ public final class Halvern {
           RestartCommand.class,
           AddSiteCommand.class,
           RetireSiteCommand.class,
+          StopWaitingCommand.class,
           AcceptLossCommand.class,
           RebuildLedgerCommand.class,
           SnapshotsCommand.class,

@@ -273,6 +273,7 @@ class OpenApiTest {
     call(200, "ledger", "GET", "/v1/admin/ledger", null);
     call(200, "ledger", "DELETE", "/v1/admin/pins/" + snapshot, null);
     call(200, "ledger", "POST", "/v1/admin/expire", Map.of());
+    call(409, "ledger", "POST", "/v1/admin/stop-waiting", Map.of("loseWithdrawals", true));
     call(
         200,
         "ledger",

@@ -190,8 +190,9 @@ public final class Withdrawals {
     return pages.getFirst().stateOf(0, 0) >> 1;
   }
 
-  public Withdrawals withNextBallot() {
-    return merge(of(ByteBuffer.allocate(KEY_BYTES), Order.UNDO, ballot() + 1));
+  /** The next ballot, which is also above this one. */
+  public Withdrawals withBallotAbove(long used) {
+    return merge(of(ByteBuffer.allocate(KEY_BYTES), Order.UNDO, Math.max(ballot(), used) + 1));
   }
 
   /** The patients, with those whose withdrawal was undone. */

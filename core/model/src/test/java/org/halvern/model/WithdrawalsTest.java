@@ -48,7 +48,7 @@ final class WithdrawalsTest {
 
   @Test
   void aBallotIsNoPatient() {
-    Withdrawals list = Withdrawals.NONE.withNextBallot().withNextBallot();
+    Withdrawals list = Withdrawals.NONE.withBallotAbove(0).withBallotAbove(0);
     assertThat(list.ballot()).isEqualTo(2);
     assertThat(list.size()).isZero();
     assertThat(list.id().whoIsHidden()).isZero();
@@ -67,7 +67,7 @@ final class WithdrawalsTest {
     Withdrawals plain =
         act(Order.HIDE, 1, List.of("abc"))
             .merge(act(Order.ERASE, 1, List.of("gone")))
-            .withNextBallot();
+            .withBallotAbove(0);
     Withdrawals sealed = key.seal(plain);
     assertThat(key.open(sealed).encode()).isEqualTo(plain.encode());
     assertThat(key.hasSealed(sealed)).isTrue();

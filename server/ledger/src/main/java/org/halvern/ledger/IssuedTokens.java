@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.TokenList;
 import org.halvern.ledger.wire.TokenName;
@@ -32,6 +33,7 @@ import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.work.NodeThreads;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,8 +65,24 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
 
   private record Known(Principal holder, boolean revoked) {}
 
+  /**
+   * @param doubt why it says nothing of the tokens that it lacks; empty if it is whole
+   */
   private record Copy(
-      long version, int epoch, long witnesses, Map<String, Known> byHash, Deadline lease) {}
+      long version,
+      int epoch,
+      long witnesses,
+      Map<String, Known> byHash,
+      Deadline lease,
+      String doubt) {
+    @Nullable Known find(String hash) {
+      Known known = byHash.get(hash);
+      if (known == null && !doubt.isEmpty()) {
+        throw new Refusal(Refusal.Kind.UNAVAILABLE, doubt);
+      }
+      return known;
+    }
+  }
 
   private final Ledger ledger;
   private final Predicate<TokenName> isRevokedBySites;
@@ -74,6 +92,10 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
   private final Semaphore demand = new Semaphore(0);
   private final Thread checker;
   private volatile Copy copy;
+
+  /** The tokens that a ledger in doubt has made since its restart. They are never saved. */
+  private volatile Copy newTokens = copyOf(TokenList.getDefaultInstance(), Deadline.now());
+
   private volatile Deadline inUse = Deadline.now();
 
   /** Completed by a check that has not been sent yet. */
@@ -108,13 +130,14 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
       return Optional.empty();
     }
     String hash = Authenticator.hash(token);
-    Copy current = copy;
+    Copy partial = newTokens;
+    Copy current = !partial.lease.passed() && partial.byHash.containsKey(hash) ? partial : copy;
     Known known = current.byHash.get(hash);
     // One that is unknown may have been made a moment ago. A revoked one stays revoked.
     if (known == null || (!known.revoked && current.lease.passed())) {
       boolean anyCopyWillDo = known != null && needed.equals(Permission.STATUS);
       try {
-        known = checked(anyCopyWillDo ? MOST_WAIT_FOR_STATUS : Ledger.TIMEOUT).byHash.get(hash);
+        known = checked(anyCopyWillDo ? MOST_WAIT_FOR_STATUS : Ledger.TIMEOUT).find(hash);
       } catch (Refusal ledgerIsAway) {
         if (known == null || !anyCopyWillDo) {
           throw ledgerIsAway;
@@ -147,7 +170,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     if (current.lease.passed()) {
       current = checked(Ledger.TIMEOUT);
     }
-    if (current.byHash.containsKey(person)) {
+    if (current.find(person) != null) {
       throw new Refusal(Refusal.Kind.UNAUTHENTICATED, "an admin has revoked your access");
     } else if (current.epoch != afterRebuild) {
       throw new Refusal(
@@ -216,15 +239,18 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     try {
       Copy known = copy;
       long among = witnesses.getAsLong();
-      if (known.witnesses == among
-          && ledger.call(Command.newBuilder().setTokenVersion(NOTHING)).getNumber()
-              == known.version) {
-        copy = new Copy(known.version, known.epoch, among, known.byHash, lease);
+      if (known.witnesses == among && isCurrent(known.version)) {
+        copy = new Copy(known.version, known.epoch, among, known.byHash, lease, "");
       } else {
         TokenList list =
-            ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList().toBuilder()
+            ask(Command.newBuilder().setReadTokens(NOTHING)).getTokenList().toBuilder()
                 .setWitnesses(among)
                 .build();
+        if (!list.getDoubt().isEmpty()) {
+          newTokens = copyOf(list, lease);
+          waiting.complete(newTokens);
+          return;
+        }
         copy = copyOf(list, lease);
         save(list);
       }
@@ -232,6 +258,15 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     } catch (RuntimeException e) {
       waiting.completeExceptionally(e);
     }
+  }
+
+  private boolean isCurrent(long version) {
+    Result result = ask(Command.newBuilder().setTokenVersion(NOTHING));
+    return result.hasNumber() && result.getNumber() == version;
+  }
+
+  private Result ask(Command.Builder command) {
+    return ledger.call(command.setTakesNewTokens(true));
   }
 
   private static Copy copyOf(TokenList list, Deadline lease) {
@@ -244,7 +279,8 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
       var holder = new Principal(token.getName(), roles, expires, token.getRequestsPerMinute());
       byHash.put(token.getHash(), new Known(holder, token.getRevoked()));
     }
-    return new Copy(list.getVersion(), list.getEpoch(), list.getWitnesses(), byHash, lease);
+    return new Copy(
+        list.getVersion(), list.getEpoch(), list.getWitnesses(), byHash, lease, list.getDoubt());
   }
 
   private void save(TokenList list) {

@@ -82,6 +82,14 @@ public final class LedgerAdmin {
     return act(inDoubt(who, "accept-loss", site), loss(site, lostVersion, left)).getStanding();
   }
 
+  /** Lets a ledger in doubt use its withdrawals and tokens. The silent sites stay missing. */
+  public void stopWaiting(String who, List<String> sites) {
+    String subject = "without any withdrawal or revocation that only silent nodes know of";
+    act(
+        new Act(who, "stop-waiting", subject, List.of(), sites),
+        Command.newBuilder().setStopWaitingAtMillis(System.currentTimeMillis()));
+  }
+
   private static Act inDoubt(String who, String kind, String site) {
     String subject = site + ", with any withdrawal or revocation that only it knew of";
     return new Act(who, kind, subject, List.of(), List.of(site));

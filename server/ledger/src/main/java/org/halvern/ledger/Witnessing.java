@@ -116,6 +116,13 @@ final class Witnessing {
     if (atSite && command.hasFloor()) {
       request.getCommandBuilder().setRestoreId(restoreId);
     }
+    if (atSite && command.hasReport()) {
+      Seating seats = seating.get();
+      // The seats may have changed since the report named its replicas.
+      if (command.getReport().getReplicasList().containsAll(seats.nodes())) {
+        request.getCommandBuilder().getReportBuilder().setSeats(Seatings.encode(seats));
+      }
+    }
     return request;
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.ReadAudit;
@@ -39,19 +38,6 @@ class OpenBugsTest extends ThreeSites {
     ledger.review(Review.newBuilder().setAfterRestart(true).setLostEntries(true));
 
     assertThat(numberOfNewEntry()).as("the number of the next audit entry").isGreaterThan(lost);
-  }
-
-  /** No rule can end this wait safely, so a fix will add an admin's consent here. */
-  @Test
-  @KnownBug("the running sites that are not asked")
-  void afterAPowerCutTheOthersAnswerThoughADeadSiteIsNotRetired() {
-    Stream.of(a, b, c).forEach(SiteLog::write);
-
-    restartHearing("a", "b");
-
-    assertThat(find(ledger.newest().id()).withheldSites())
-        .as("the running sites that are not asked")
-        .isEmpty();
   }
 
   @Test

@@ -781,6 +781,26 @@ paths:
           description: The new epoch, and whether too few sites have kept running to show that no withdrawal is lost.
           content: {application/json: {schema: {type: object, properties: {epoch: {type: integer}, mayLoseWithdrawals: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/stop-waiting:
+    post:
+      operationId: stopWaiting
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
+      summary: Let a restarted or rebuilt ledger go on without silent nodes. It needs a turn.
+      tags: [ledger]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [loseWithdrawals]
+              properties:
+                loseWithdrawals: {const: true, description: "Gives up the withdrawals and revocations that only those nodes know of."}
+      responses:
+        "200":
+          description: The sites that stay missing, and why.
+          content: {application/json: {schema: {type: object, properties: {missingSites: {type: object, additionalProperties: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/sites/{site}:
     parameters: [{$ref: "#/components/parameters/Site"}]
     put:

@@ -47,6 +47,7 @@ final class Access {
           READ_FORMER_TOKENS,
           READ_AUDIT_AFTER,
           ARCHIVE_AUDIT,
+          STOP_WAITING_AT_MILLIS,
           READ_ARCHIVES ->
           caller.role() == Role.LEDGER;
       case NEWEST_SNAPSHOT, PEEK, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB ->

@@ -76,6 +76,7 @@ public final class LedgerNode {
 
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     new WithdrawalRoutes(node, machine, client.admin(), witnesses).addTo(node.http());
+    new StopWaitingRoute(node, client.admin(), replica::hasSwitched).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
     new RebuildRoutes(node, replica, witness, witnesses, reviewer, client.audit(), scratch)
         .addTo(node.http());

@@ -50,7 +50,8 @@ record LedgerStatus(
             new Problem(
                 Problem.Cause.UNREACHABLE,
                 Problem.Effect.STOPS_QUERIES,
-                "answers lack every site until the ledger is sure again which patients have withdrawn; it needs half of the sites for that, or all if those have restarted too. Start the missing ones. Retire one that is gone for good; taking it out of cluster.yaml does not end the wait"));
+                "answers lack every site until the ledger is sure again which patients have withdrawn; it needs half of the sites for that, or all if those have restarted too. Start the missing ones; taking one out of cluster.yaml does not end the wait."
+                    + " To go on without them, run \"halvern stop-waiting --lose-withdrawals\". No write is lost, but if disks went back in time, withdrawn patients and revoked tokens may return"));
       }
       details.put(
           "retiredSites", machine.knownSites().stream().filter(machine::isRetired).toList());

@@ -4,7 +4,10 @@ import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Roster;
+import org.halvern.ledger.wire.Seatings;
+import org.halvern.ledger.wire.Seats;
 import org.halvern.ledger.wire.StoredSite;
 import org.halvern.model.Refusal;
 
@@ -87,6 +90,20 @@ final class KnownSites {
     site.joining = joining;
     site.upgraded = upgraded;
     byName.put(name, site);
+  }
+
+  /** Takes a replaced replica off the site's record, also if the site has written nothing since. */
+  void noteSeats(Site site, Report report) {
+    if (report.getSeats().getListsCount() != 1 || !report.getPoint().equals(site.point)) {
+      return;
+    }
+    byte[] key = KeySpace.HEAD.key("seats of site " + site.name);
+    Seats known = store.get(key, Seats.parser());
+    boolean isOnRecord = site.replicas.equals(report.getReplicasList());
+    if (known == null || isOnRecord || Seatings.BY_LOG_END.compare(report.getSeats(), known) >= 0) {
+      site.replicas = report.getReplicasList();
+      store.put(key, report.getSeats());
+    }
   }
 
   void save() {

@@ -38,6 +38,7 @@ record Standings(
     return overview
         .addAllPins(chain.pins())
         .setRetainedSnapshots(chain.retainedCount())
+        .setStoppedWaiting(withdrawals.isInDoubt() && recovery.isWaived())
         .setDoubts(recovery.doubts())
         .build();
   }

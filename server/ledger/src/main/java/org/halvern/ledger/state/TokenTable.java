@@ -208,6 +208,18 @@ final class TokenTable {
     return list.build();
   }
 
+  /** A part of the list, which has no version. */
+  TokenList.Builder named(List<String> names) {
+    return TokenList.newBuilder()
+        .addAllTokens(
+            names.stream()
+                .flatMap(
+                    name ->
+                        Stream.ofNullable(
+                            store.get(KeySpace.TOKENS.key(name), StoredToken.parser())))
+                .toList());
+  }
+
   private static boolean sameTerms(StoredToken stored, StoredToken repeated) {
     return stored.equals(repeated.toBuilder().setCreatedMillis(stored.getCreatedMillis()).build());
   }

@@ -33,6 +33,13 @@ final class WithdrawalTable {
   private static final byte[] KEY = KeySpace.HEAD.key("key of withdrawals");
   private static final byte[] LAST_REBUILD = KeySpace.HEAD.key("last rebuild");
 
+  private static final byte[] SKIPPED_BALLOTS = KeySpace.HEAD.key("skipped ballots");
+
+  /** Both are far more than a forgotten history can have used. */
+  private static final long BALLOT_JUMP = 1 << 20;
+
+  private static final long BALLOTS_PER_MILLI = 1 << 10;
+
   private static final String PUT_SECRET_BACK =
       "Put the operator's secrets/cluster.secret on every ledger host, as \"halvern bundle\" does."
           + " If every copy is lost, see \"halvern rebuild-ledger --help\"";
@@ -84,10 +91,18 @@ final class WithdrawalTable {
         .setHidden(list.hidden())
         .setBallot(list.ballot())
         .setEpoch(recovery.epoch())
-        .setInDoubt(isInDoubt())
+        .setInDoubt(isInDoubt() && !recovery.isWaived())
         .build();
   }
 
+  /** A forgotten undo must not beat the withdrawals that are made from now on. */
+  void stopWaiting(long timeMillis) {
+    recovery.waive();
+    long highest = Math.max(list.ballot(), store.getLong(SKIPPED_BALLOTS));
+    store.putLong(SKIPPED_BALLOTS, Math.max(highest + BALLOT_JUMP, timeMillis * BALLOTS_PER_MILLI));
+  }
+
+  /** Also once an admin has let the ledger go on, which makes it no surer. */
   boolean isInDoubt() {
     // A lost erasure that one site has carried out was never acknowledged, but its ballot was.
     return recovery.isUnwitnessed()
@@ -122,7 +137,8 @@ final class WithdrawalTable {
               + PUT_SECRET_BACK);
     }
     store.put(KEY, key);
-    merge(key().seal(list.withNextBallot().beyond(list)), Withdrawals.MAX_PATIENTS);
+    Withdrawals next = list.withBallotAbove(store.getLong(SKIPPED_BALLOTS));
+    merge(key().seal(next.beyond(list)), Withdrawals.MAX_PATIENTS);
     return now();
   }
 
@@ -140,7 +156,7 @@ final class WithdrawalTable {
 
   private void requireSure(int epoch, long ballot) {
     recovery.requireNothingLost("no withdrawal changes", "changes withdrawals");
-    if (isInDoubt() || epoch != recovery.epoch() || ballot > list.ballot()) {
+    if (now().getInDoubt() || epoch != recovery.epoch() || ballot > list.ballot()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           "the ledger has restarted or was rebuilt meanwhile; make a new request");

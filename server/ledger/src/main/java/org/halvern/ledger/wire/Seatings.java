@@ -13,6 +13,9 @@ import org.halvern.replication.Seating;
 
 /** Who speaks for a group, by the seats that its nodes report in their testimony. */
 public final class Seatings {
+  public static final Comparator<Seats> BY_LOG_END =
+      Comparator.comparingLong(Seats::getLastTerm).thenComparingLong(Seats::getLastIndex);
+
   private Seatings() {}
 
   public static Seats encode(Seating seating) {
@@ -36,7 +39,7 @@ public final class Seatings {
     return heard.stream()
         .map(Testimony::getSeats)
         .filter(seats -> seats.getListsCount() > 0)
-        .max(Comparator.comparingLong(Seats::getLastTerm).thenComparingLong(Seats::getLastIndex))
+        .max(BY_LOG_END)
         .map(Seatings::decode);
   }
 

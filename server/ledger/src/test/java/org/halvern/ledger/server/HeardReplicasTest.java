@@ -22,15 +22,6 @@ class HeardReplicasTest {
     assertThat(unheardSites(cluster, Set.of("a-1", "a-2", "a-3", "b-1"))).containsExactly("b");
   }
 
-  /** All three are copies, which name no seats until the ledger lets them form their group. */
-  @Test
-  @KnownBug("the ledger may elect without the replica that was replaced")
-  void aReplicaThatWasReplacedSinceTheLastWriteIsNotAwaited() throws IOException {
-    assertThat(allButAReplacedOne().meetEveryQuorum("a"))
-        .as("the ledger may elect without the replica that was replaced")
-        .isTrue();
-  }
-
   /** One may have lagged and the other gone back with the ledger, so only the third has a write. */
   @Test
   @KnownBug("the site is confirmed without its silent replica")

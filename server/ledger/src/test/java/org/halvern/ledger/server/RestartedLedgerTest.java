@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.ledger.RequestKey;
+import org.halvern.ledger.SiteLog;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Seating;
@@ -276,6 +277,58 @@ class RestartedLedgerTest {
   }
 
   @Test
+  void anEmptyThirdNodeLetsTheLedgerElectWithoutADeadSite() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "dead"))) {
+      createToken(cluster);
+      cluster.client("a-1").learnFloor();
+      List<String> pair = LEDGERS.subList(0, 2);
+      cluster.stop("dead-1");
+      LEDGERS.forEach(cluster::stop);
+      for (String node : pair) {
+        cluster.restart(node);
+      }
+      Supplier<String> status = () -> pair.stream().map(cluster::status).toList().toString();
+      await(() -> status.get().matches(".*on an empty folder.*start ledger-3.*"));
+
+      MoreFiles.deleteDirectoryContents(
+          cluster.dataDir("ledger-3"), RecursiveDeleteOption.ALLOW_INSECURE);
+      cluster.restart("ledger-3");
+
+      await(() -> missingSites(cluster).has("dead") && !missingSites(cluster).has("a"));
+      assertThat(cluster.site("a").write().version()).isPositive();
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").body())
+          .contains("ada");
+    }
+  }
+
+  /** At the restart all three are copies, which name no seats until the ledger has a leader. */
+  @Test
+  void aReplicaThatWasReplacedSinceTheLastWriteIsNotAwaited() throws IOException {
+    try (var cluster = new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
+      Seating former = seats("a-1", "a-2", "replaced");
+      cluster.seats.put("a-1", former);
+      SiteLog site = cluster.site("a");
+      long version = site.write().version();
+      cluster.seats.put("a-1", new Seating(Set.of(Set.of("a-1", "a-2", "a-3")), 1, 5, Mark.START));
+      assertThat(site.report().getVersion().getVersion()).isEqualTo(version);
+      // This stands for a late copy of the first report.
+      cluster.seats.put("a-1", former);
+      site.report();
+      assertThat(cluster.client(GATEWAY).admin().standing("a").getReplicasList())
+          .doesNotContain("replaced");
+
+      cluster.seats.clear();
+      LEDGERS.forEach(cluster::stop);
+      List<String> pair = LEDGERS.subList(0, 2);
+      for (String node : pair) {
+        cluster.restart(node);
+      }
+
+      assertThat(cluster.leader()).isIn(pair);
+    }
+  }
+
+  @Test
   @KnownBug("a site's last replica is enough")
   void aSitesLastReplicaStillAnswers() throws IOException {
     try (LedgerCluster cluster =
@@ -289,6 +342,28 @@ class RestartedLedgerTest {
       await(() -> missingSites(cluster).isObject() && !missingSites(cluster).has("a"));
 
       assertThat(missingSites(cluster)).as("a site's last replica is enough").isEmpty();
+    }
+  }
+
+  @Test
+  void emptySiblingsBringASitesLastReplicaBack() throws IOException {
+    try (var cluster = new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
+      List<String> lost = List.of("a-2", "a-3");
+      lost.forEach(cluster::stop);
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+      await(() -> missingSites(cluster).has("a"));
+
+      for (String node : lost) {
+        MoreFiles.deleteDirectoryContents(
+            cluster.dataDir(node), RecursiveDeleteOption.ALLOW_INSECURE);
+        cluster.restart(node);
+      }
+
+      await(() -> missingSites(cluster).toString().equals("{}"));
+      assertThat(cluster.newest().hasUnknownSites()).isFalse();
     }
   }
 

@@ -10,6 +10,6 @@
 
 **What else was weighed.** Letting the latest end win would discharge a patient whose last ward began at that end, or who only left intensive care. A general ward with no `partOf` cannot be told from a whole stay.
 
-**Cost.** Such stays get other events. A row's own codes keep the end that it states, even an open one.
+**Cost.** Such stays get other events.
 
 **Test.** `StaysTest.anUnfinishedRowCountsUntilAnotherTellsOfTheWholeStaysEnd`, of whose 15 inputs 11 failed before.

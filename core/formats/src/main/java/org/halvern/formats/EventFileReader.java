@@ -210,7 +210,9 @@ public final class EventFileReader implements Closeable {
       return "";
     }
     String cell = row.cell(position);
-    return isOrdinary(cell) && !isSpoiltId(field, cell) ? cell : cleaned(field, cell, rule);
+    return isOrdinary(cell) && !isSpoiltId(field, cell) && !isUnclearPatient(field, cell)
+        ? cell
+        : cleaned(field, cell, rule);
   }
 
   /** A quick test that most cells pass, and then skip {@link #cleaned}. */
@@ -228,6 +230,10 @@ public final class EventFileReader implements Closeable {
         && WrittenIds.isSpoilt(text);
   }
 
+  private static boolean isUnclearPatient(Field field, String text) {
+    return field == Field.PATIENT && WrittenIds.standsForAnother(text);
+  }
+
   private String cleaned(Field field, String cell, UnaryOperator<String> rule) {
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;
@@ -235,6 +241,12 @@ public final class EventFileReader implements Closeable {
     String text = CellText.trim(cell);
     if (isSpoiltId(field, text)) {
       throw new BadField(field, text, WrittenIds.problemOf(text, notation.decimalMark()));
+    }
+    if (isUnclearPatient(field, text)) {
+      throw new BadField(
+          field,
+          text,
+          "seems to have been saved as a number; export the column as text, or put a space before an id that is meant so");
     }
     if (field == Field.PATIENT && !CellText.isNull(text)) {
       EventFields.checkNamesSomeone(text);

@@ -66,6 +66,7 @@ public final class EventFileWriter implements EventSink, Closeable {
                 || CellText.meansNothing(text)
                 || !EventFields.composed(text).equals(text)
                 || WrittenIds.isSpoilt(text)
+                || WrittenIds.standsForAnother(text)
                 || CellText.trim(text).length() != text.length());
     return misread ? " " + text : text;
   }

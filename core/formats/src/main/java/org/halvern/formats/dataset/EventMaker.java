@@ -116,13 +116,18 @@ final class EventMaker {
   private static @Nullable End end(Happening happening, String code) {
     Stays.Stay stay = happening.stay;
     if (stay != null && code.equals(Codes.STAY)) {
-      return stay.open
-          ? End.OPEN
-          : end(stay.discharge == null ? stay.lastKnown : stay.discharge.start, happening);
+      return stay.open ? End.OPEN : end(lastOf(stay), happening);
     } else if (code.equals(Codes.ADMISSION) || code.equals(Codes.OBSERVATION_START)) {
       return null;
     }
+    if (happening.open && happening.within != null && !happening.within.open) {
+      return end(happening.end == null ? lastOf(happening.within) : happening.end, happening);
+    }
     return happening.open ? End.OPEN : end(happening.end, happening);
+  }
+
+  private static @Nullable When lastOf(Stays.Stay stay) {
+    return stay.discharge == null ? stay.lastKnown : stay.discharge.start;
   }
 
   private static @Nullable End end(@Nullable When end, Happening happening) {

@@ -23,6 +23,9 @@ public final class Happening {
   /** Of an admission, its stay; likewise of the discharge. */
   public Stays.@Nullable Stay stay;
 
+  /** The stay that this one's row is a visit of, with which it is over at the latest. */
+  Stays.@Nullable Stay within;
+
   /** Of a period, the happening that its end is. */
   public @Nullable Happening closing;
 

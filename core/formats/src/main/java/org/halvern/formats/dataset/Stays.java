@@ -177,6 +177,13 @@ public final class Stays {
       happenings.add(stay.discharge);
     }
     noteRows(stay);
+    if (stay.admission.entry.rules == Release.CURRENT) {
+      for (Happening visit : stay.visits) {
+        if (visit.open) {
+          happenings.stream().filter(h -> h.entry == visit.entry).forEach(h -> h.within = stay);
+        }
+      }
+    }
   }
 
   private static void noteRows(Stay stay) {

@@ -38,7 +38,11 @@ public final class TextMarks {
 
   TextMarks(Map<String, String> notes) {
     earlier = Map.copyOf(notes);
-    settled = earlier.containsKey(SETTLED) ? DecimalMark.valueOf(earlier.get(SETTLED)) : null;
+    settled = settledIn(earlier);
+  }
+
+  private static @Nullable DecimalMark settledIn(Map<String, String> notes) {
+    return notes.containsKey(SETTLED) ? DecimalMark.valueOf(notes.get(SETTLED)) : null;
   }
 
   /** Null if nothing has shown it. */
@@ -110,6 +114,9 @@ public final class TextMarks {
 
   /** Comes once all of the load's texts are noted, and before any gives an event. */
   public void settle(Intake intake) {
+    if (intake.kept().isAfresh()) {
+      settled = null;
+    }
     for (DecimalMark mark : DecimalMark.values()) {
       if (!intake.kept().isAfresh() && earlier.containsKey(SEEN + mark)) {
         seen.add(mark);
@@ -126,11 +133,11 @@ public final class TextMarks {
                   + " Say which it has with --decimal point or --decimal comma");
     }
     hasTwoReadings |= earlier.containsKey(TWO_READINGS);
-    if (seen.size() == 1 && seen.iterator().next() != settled) {
+    if (seen.size() == 1) {
       settled = seen.iterator().next();
-      if (earlier.containsKey(TWO_READINGS)) {
-        intake.kept().sendAll();
-      }
+    }
+    if (settled != settledIn(earlier) && earlier.containsKey(TWO_READINGS)) {
+      intake.kept().sendAll();
     }
   }
 

@@ -38,6 +38,11 @@ public final class WrittenIds {
     return CellText.isSpreadsheetError(text) || CellText.isRoundedId(text) || parse(text) == null;
   }
 
+  /** Whether this may be another id as a data frame writes it, such as 7.0 for 7. */
+  public static boolean standsForAnother(String text) {
+    return !text.equals(parse(text));
+  }
+
   /** Why {@link #read} gave null, as the rest of a sentence. */
   public static String problemOf(String text, @Nullable DecimalMark stated) {
     return requireNonNullElse(

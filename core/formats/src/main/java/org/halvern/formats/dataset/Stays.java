@@ -141,9 +141,21 @@ public final class Stays {
       stays.add(stay);
     }
     for (Stay stay : stays) {
+      stay.open = stay.open && !endsInDeath(stay, happenings);
       settle(stay, happenings);
       stay.open &= stay.next == null; // The patient must have left, though nothing says when.
     }
+  }
+
+  /** A ward ends no stay that may go on, but none goes on after the patient has died there. */
+  private static boolean endsInDeath(Stay stay, List<Happening> happenings) {
+    When end = stay.end;
+    return end != null
+        && stay.admission.entry.rules == Release.CURRENT
+        && stay.visits.stream().anyMatch(visit -> !visit.open && end.equals(visit.end))
+        && happenings.stream()
+            .anyMatch(
+                h -> h.fact.role == Role.DEATH && !h.comesLast && h.start.date() == end.date());
   }
 
   private static void settle(Stay stay, List<Happening> happenings) {

@@ -2,12 +2,14 @@ package org.halvern.formats.fhir;
 
 import static org.halvern.formats.fhir.Elements.text;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Turns those of HL7's extensions that date an event, or say that there was none, into elements.
@@ -32,6 +34,19 @@ final class Extensions {
   /** Reasons for a missing date of death, as FHIR and as HL7 version 3 spell them. */
   private static final List<String> NO_WORD_OF_A_DEATH =
       List.of("not-applicable", "not-asked", "unsupported", "NA", "NASK", "NI");
+
+  private static final String NOT_PERFORMED = "not-performed";
+  private static final List<JsonPointer> MAY_BE_ABSENT =
+      Stream.of(
+              "/valueQuantity",
+              "/valueQuantity/_value",
+              "/valueCodeableConcept",
+              "/_valueString",
+              "/_effectiveDateTime",
+              "/_performedDateTime",
+              "/_occurrenceDateTime")
+          .map(JsonPointer::compile)
+          .toList();
 
   private Extensions() {}
 
@@ -107,20 +122,22 @@ final class Extensions {
   }
 
   private static void addAbsence(JsonNode node) {
-    JsonNode absent =
-        Elements.first(
-            node,
-            "valueQuantity",
-            "valueCodeableConcept",
-            "_valueString",
-            "_performedDateTime",
-            "_occurrenceDateTime");
-    if (whyAbsent(absent).equals("not-performed") && node instanceof ObjectNode result) {
+    boolean isCoded =
+        node.path("valueCodeableConcept")
+            .path("coding")
+            .valueStream()
+            .anyMatch(
+                coding ->
+                    text(coding.path("system")).endsWith("/data-absent-reason")
+                        && text(coding.path("code")).equals(NOT_PERFORMED));
+    boolean isMarked =
+        MAY_BE_ABSENT.stream().anyMatch(path -> whyAbsent(node.at(path)).equals(NOT_PERFORMED));
+    if ((isCoded || isMarked) && node instanceof ObjectNode result) {
       result
           .putObject("dataAbsentReason")
           .putArray("coding")
           .addObject()
-          .put("code", "not-performed");
+          .put("code", NOT_PERFORMED);
     }
   }
 

@@ -39,6 +39,8 @@ final class DeadSiteAfterPowerCutTest {
     assertThat(askAandB(oldToken).succeeded().out()).contains("p-a", "p-b");
     assertThat(ask()).isInstanceOf(Answer.Incomplete.class);
     assertThat(CLUSTER.run("audit").succeeded().out()).contains("stop-waiting");
+    assertThat(CLUSTER.run("retire-site", "--site", "c", "--yes").err())
+        .contains("may be the last to know");
     CLUSTER.run("withdraw", "p-a").succeeded();
 
     CLUSTER.run("up").succeeded();

@@ -108,7 +108,7 @@ final class AdminRoutes {
     String site = request.pathParam("site");
     boolean consents = givesUpWithdrawals(request);
     LedgerAdmin once = admin.under(RequestKey.of(request));
-    if (!admin.withdrawals().getInDoubt() || isRetired(site)) {
+    if (!isUnsure() || isRetired(site)) {
       once.retireSite(who.name(), site);
     } else if (consents) {
       once.retireSiteInDoubt(who.name(), site);
@@ -122,7 +122,7 @@ final class AdminRoutes {
               .formatted(site));
     }
     WithdrawalsNow list = admin.withdrawals();
-    boolean hasWithdrawals = list.getDigest() != 0 || list.getInDoubt();
+    boolean hasWithdrawals = list.getDigest() != 0 || isUnsure();
     if (hasWithdrawals && !witnesses.spreadWithdrawalsOverTheRest()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
@@ -136,6 +136,11 @@ final class AdminRoutes {
     others.forEach(other -> unlogged.addAll(admin.standing(other).getUnloggedAtList()));
     Json.send(
         request, 200, describe(now).putPOJO("unloggedAt", unlogged).putPOJO("leavesWith", others));
+  }
+
+  /** Going on without a silent site gives up none of its copies for good. */
+  private boolean isUnsure() {
+    return admin.withdrawals().getInDoubt() || admin.overview().getStoppedWaiting();
   }
 
   private static boolean givesUpWithdrawals(Context request) throws IOException {
@@ -170,7 +175,7 @@ final class AdminRoutes {
       Json.send(request, 200, describe(lost));
       return;
     }
-    boolean inDoubt = !Floors.isKnown(lost) && admin.withdrawals().getInDoubt();
+    boolean inDoubt = !Floors.isKnown(lost) && isUnsure();
     if (inDoubt && !givesUpWithdrawals(request)) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,

@@ -148,7 +148,15 @@ def _parser() -> argparse.ArgumentParser:
     one.add_argument("--slips", type=int, default=0, help="mistakes of an operator, besides the faults")
     one.add_argument("--ledger-losses", type=int, default=0, help="losses of most of the ledger's disks, likewise")
     one.add_argument("--traps", type=int, default=0, help="faults aimed at how data has been lost, likewise")
-    one.add_argument("--withdrawals", action="store_true", help="also withdraw and erase some patients")
+    one.add_argument(
+        "--withdrawals",
+        type=float,
+        nargs="?",
+        const=1,
+        default=0,
+        metavar="TIMES",
+        help="also withdraw and erase some patients, so many times as often as usual",
+    )
     one.add_argument("--tls", action="store_true")
     one.add_argument(
         "--kinds",

@@ -8,6 +8,7 @@ snapshot for the patients with some buckets' codes. The patients are reused so t
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from hashlib import sha256
 
 from .history import Event
 
@@ -38,8 +39,11 @@ class Names:
 
     @property
     def volunteers(self) -> list[str]:
-        """The patients who withdraw. They have only consent codes, which no other query names."""
-        return [self.patient(f"v{number}") for number in range(12)]
+        """The patients who withdraw. They have only consent codes, which no other query names.
+
+        Each name ends in digits that no compression shortens, so that files can be searched for it.
+        """
+        return [self.patient(f"v{number}-{sha256(bytes([number])).hexdigest()[:12]}") for number in range(12)]
 
     def consent_code(self, name: str) -> str:
         return f"CONSENT-{self.tag}:{name}"

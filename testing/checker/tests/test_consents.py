@@ -1,16 +1,24 @@
 """Plants violations of the promise to patients who withdraw."""
 
+import tempfile
 import unittest
+from pathlib import Path
 
-from historycheck.history import Consent, Mark, RollCall
+from historycheck.history import Consent, Event, Mark, RollCall
+from historycheck.lab.leaks import find_erased
 
 from .story import GROUPS, NAMES, Story, plants
 
 FIRST, *OTHERS = NAMES.volunteers
+OF_FIRST, OF_ANOTHER = (Event(NAMES.event_id("a", name), 1, name, "A", 0) for name in (FIRST, OTHERS[0]))
 
 
 class Planted(unittest.TestCase):
-    pass
+    def test_the_search_finds_an_erased_name_and_knows_when_it_is_blind(self) -> None:
+        for content, findings in [(OTHERS[0], 0), (OTHERS[0] + FIRST, 1), ("", 1)]:
+            with tempfile.TemporaryDirectory() as folder:
+                Path(folder, "log").write_text(content)
+                self.assertEqual(len(list(find_erased({FIRST}, OTHERS[0], [Path(folder)]))), findings)
 
 
 def ask_for(story: Story, order: str, status: int = 200) -> None:
@@ -54,6 +62,29 @@ def an_answer_sees_half_of_an_erasure(story: Story, planted: bool) -> None:
     story.history.add(Mark("volunteers", 0, "a b"))
     ask_for(story, "erase", 503)
     call_roll(story, [FIRST] * planted, torn=True)
+
+
+@plants(Planted, "stays-erased")
+def an_export_has_a_patient_whose_erasure_was_complete(story: Story, planted: bool) -> None:
+    events = story.write("a", 1, OF_FIRST).events
+    ask_for(story, "erase")
+    story.history.add(Mark("erased", story.now - 0.5, FIRST * planted))
+    story.export("a", 1, *events)
+
+
+@plants(Planted, "export-exact")
+def an_erasure_takes_another_patients_event(story: Story, planted: bool) -> None:
+    events = story.write("a", 1, OF_FIRST, OF_ANOTHER).events
+    ask_for(story, "erase")
+    story.export("a", 1, *events[1 + planted :])
+
+
+@plants(Planted, "export-exact")
+def an_event_goes_before_its_patient_is_erased(story: Story, planted: bool) -> None:
+    events = story.write("a", 1, OF_FIRST).events
+    ask_for(story, "hide")
+    story.export("a", 1, *events[planted:])
+    ask_for(story, "erase")
 
 
 @plants(Planted, "hides-a-replica", faults_known=True)

@@ -187,11 +187,16 @@ class AnswerJudge:
         for export in sorted(exports, key=lambda export: export.body["version"]):
             self._counts["exports"] += 1
             sites[export.site].move_to(export.body["version"])
-            events = [event for event in exported_events(export) if not self._consents.may_be_erased(event.patient)]
-            expected = {event for event in sites[export.site].live() if not self._consents.may_be_erased(event.patient)}
+            erased, events = self._consents.erased_by(export.start), list(exported_events(export))
+            self._counts["exports after an erasure"] += bool(erased)
             where = f"export of {export.body['snapshot']} by {export.node}"
-            if set(events) != expected:
-                extra, lacking = list(set(events) - expected), list(expected - set(events))
+            if kept := erased.intersection(event.patient for event in events):
+                yield Finding("stays-erased", export.end, f"{where} has events of {sorted(kept)}")
+            # An erasure excuses only that its own patient's events are absent, and only once it was sent.
+            may_lack, present = self._consents.maybe_erased_by(export.end), set(events)
+            expected = {each for each in sites[export.site].live() if each.patient not in may_lack or each in present}
+            if present != expected:
+                extra, lacking = list(present - expected), list(expected - present)
                 detail = f"{len(extra)} events too many {extra[:2]}, {len(lacking)} too few {lacking[:2]}"
                 yield Finding("export-exact", export.end, f"{where}: {detail}")
             elif len(events) != len(expected):

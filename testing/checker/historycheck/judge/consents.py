@@ -17,8 +17,17 @@ class ConsentJudge:
         volunteers = Names(history.header.tag).volunteers
         self._acts = {patient: [act for act in acts if patient in act.patients] for patient in volunteers}
 
-    def may_be_erased(self, patient: str | None) -> bool:
-        return any(act.order == "erase" for act in self._acts.get(patient or "", []))
+    def maybe_erased_by(self, time: float) -> set[str]:
+        return {
+            patient
+            for patient, acts in self._acts.items()
+            if any(act.order == "erase" and act.start < time for act in acts)
+        }
+
+    def erased_by(self, time: float) -> set[str]:
+        """Those whose erasure the ledger had called complete."""
+        marks = [mark for mark in self._history.all(Mark) if mark.name == "erased" and mark.time < time]
+        return {patient for mark in marks for patient in mark.detail.split()}
 
     def hidden_throughout(self, start: float, end: float) -> frozenset[str] | None:
         """None if it cannot be told who was."""

@@ -9,12 +9,13 @@ from pathlib import Path
 
 from ..cluster import run_halvern
 from ..history import Finding, History
+from ..judge.consents import ConsentJudge
 from ..judge.outages import RECOVERY_SECONDS
 from ..names import Names
 from ..record.recorder import Recorder
 from . import sandbox
 from .faults import KINDS
-from .leaks import find_leaks
+from .leaks import find_erased, find_leaks
 from .ledger_losses import LEDGER_LOSSES
 from .nemesis import Nemesis
 from .nodes import Layout, Nodes
@@ -41,7 +42,7 @@ class Settings:
     ledger_losses: int
     traps: int
     lacks: list[str]
-    withdrawals: bool
+    withdrawals: float
     upgrade_to: Path | None
 
 
@@ -126,3 +127,7 @@ def _exercise(
     logs = [nodes.log(node) for node in nodes.names]
     for leak in find_leaks(Names(history.header.tag), history.header.sites, folders, logs):
         history.add(Finding("events-stay-home", history.now(), leak))
+    if erased := ConsentJudge(history).erased_by(history.now()):
+        in_use = [nodes.disks.data(node) for node in cluster.nodes_of(recorder.writers.sites)]
+        for trace in find_erased(erased, Names(history.header.tag).volunteers[-1], in_use):
+            history.add(Finding("stays-erased", history.now(), trace))

@@ -1,14 +1,16 @@
 """A few volunteers withdraw, come back and are erased, while a client keeps calling their roll."""
 
+import time
 from random import Random
 
 from ..cluster import Cluster
-from ..history import Consent, Event, History, RollCall
+from ..history import Consent, Event, Finding, History, RollCall
 from ..names import FIRST_DAY, Names
 from .writers import Writers
 
 _ERASABLE = 4
 _TIMEOUT_MS = 4000
+_ERASURE_SECONDS = 120
 
 
 class Consents:
@@ -59,6 +61,27 @@ class Consents:
             self._snapshots.append(snapshot["id"])
             sites = list(snapshot["versions"])
             self._history.add(RollCall(start, self._history.now(), snapshot["id"], sites, torn, complete, members))
+
+    def ask_whether_erased(self, random: Random) -> None:
+        self._is_erased(random)
+
+    def erase_at_last(self, random: Random) -> None:
+        """So that every run has a complete erasure to judge."""
+        self._send("erase", self._names.volunteers[:1], random)
+        until = time.monotonic() + _ERASURE_SECONDS
+        while not self._is_erased(random):
+            if time.monotonic() > until:
+                self._history.add(Finding("stays-erased", self._history.now(), "the last erasure does not complete"))
+                return
+            time.sleep(1)
+
+    def _is_erased(self, random: Random) -> bool:
+        acts = [act for act in self._history.all(Consent) if (act.order, act.status) == ("erase", 200)]
+        node = random.choice(self._cluster.groups["ledger"])
+        if not acts or not self._cluster.request(node, "GET", "/v1/admin/withdrawals").json().get("complete"):
+            return False
+        self._history.mark("erased", " ".join({patient for act in acts for patient in act.patients}))
+        return True
 
     def _send(self, order: str, patients: list[str], random: Random) -> None:
         node, start = random.choice(self._cluster.groups["ledger"]), self._history.now()

@@ -61,7 +61,7 @@ class Recorder:
         self.flood = Flood(cluster, history, self.writers, self.readers)
         self.consents: Consents | None = None
 
-    def start(self, one_vocabulary: bool = False, withdrawals: bool = False) -> None:
+    def start(self, one_vocabulary: bool = False, withdrawals: float = 0) -> None:
         """A ledger that is lost may use a vocabulary's number again, so such a run keeps to one."""
         writers, readers = self.writers, self.readers
         self.admin.keeps_one_vocabulary = one_vocabulary
@@ -105,8 +105,10 @@ class Recorder:
             if per_second:
                 self.every(turn, per_second * self._pace, at_once)
         if self.consents:
-            self.every(self.consents.change, 0.3 * self._pace, 2)
+            # Frequent acts go one at a time, since one that is overtaken is rightly refused.
+            self.every(self.consents.change, 0.3 * withdrawals * self._pace, 1 if withdrawals > 1 else 2)
             self.every(self.consents.call_roll, 4 * self._pace, 30)
+            self.every(self.consents.ask_whether_erased, 0.3 * self._pace, 1)
         self._spawn(self._watch_machine)
         if not self._history.header.faults_known:
             for node in self._cluster.nodes_of(writers.sites):
@@ -153,6 +155,8 @@ class Recorder:
         self.settle_doubts()
         if late:
             return
+        if self.consents:
+            self.consents.erase_at_last(self._random)
         with ThreadPoolExecutor(4) as clients:
             queries = [*self.readers.queries, *self.readers.shortcuts, *self.readers.with_exits]
             list(clients.map(lambda query: self.readers.ask(query, Random(query.number)), queries))

@@ -108,7 +108,6 @@ class OperatorsMishapsTest {
 
   /** Release 0.2.0 stored such a pseudonym, and answers still list it. */
   @Test
-  @KnownBug("but was: 400")
   void aPseudonymThatIsOnlyANoBreakSpaceCanBeWithdrawn() {
     String body = "{\"patients\": [\"\u00a0\"]}";
 

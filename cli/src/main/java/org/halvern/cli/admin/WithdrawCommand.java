@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.InputFiles;
@@ -68,7 +69,7 @@ public final class WithdrawCommand extends LedgerCommand {
     }
     List<String> patients = patients();
     var batches = new WithdrawalBatches(patients);
-    String count = counted(patients.size(), "patient");
+
     try (HalvernClient client = cluster.client()) {
       var withdrawals = new WithdrawalsClient(client);
       Order order = undo ? Order.UNDO : erase ? Order.ERASE : Order.HIDE;
@@ -76,6 +77,8 @@ public final class WithdrawCommand extends LedgerCommand {
         batches.requireNoneErasedIn(withdrawals.list());
       }
       List<Carried> carried = batches.send(some -> withdrawals.change(order, some));
+      List<String> unknown = all(carried, Carried::unknown);
+      String count = counted(patients.size() - unknown.size(), "patient");
       out()
           .println(
               switch (order) {
@@ -84,9 +87,25 @@ public final class WithdrawCommand extends LedgerCommand {
                     "Withdrew " + count + " for good. Waiting for the sites to erase them.";
                 case HIDE -> "Withdrew " + count + ". The sites keep their events until --erase.";
               });
+      list("Also recorded, though no site is known to have them", "unknown pseudonym", unknown);
+      list(
+          "Still hidden, until a linked record's own withdrawal is undone too",
+          "patient",
+          all(carried, Carried::stillHidden));
       reportMerged(carried);
       out().flush();
       return erase ? report(awaitErasure(withdrawals)) : ExitCode.DONE;
+    }
+  }
+
+  private static List<String> all(List<Carried> replies, Function<Carried, List<String>> field) {
+    return replies.stream().map(field).flatMap(List::stream).distinct().toList();
+  }
+
+  private void list(String heading, String noun, List<String> names) {
+    if (!names.isEmpty()) {
+      out().println(heading + ": " + counted(names.size(), noun) + ".");
+      names.forEach(name -> out().println("  " + name));
     }
   }
 
@@ -95,17 +114,16 @@ public final class WithdrawCommand extends LedgerCommand {
     if (merged > 0) {
       out()
           .printf(
-              "This also %s %s merged with theirs%s.%n",
+              "This also %s %s linked with theirs by a merge or other --ids%s.%n",
               undo ? "shows" : "hides",
               counted(merged, "record"),
               erase ? ", which it does not erase" : "");
     }
-    List<String> unasked =
-        carried.stream().flatMap(one -> one.unasked().stream()).distinct().toList();
+    List<String> unasked = all(carried, Carried::unasked);
     if (!unasked.isEmpty()) {
       out()
           .printf(
-              "No answer from %s. A record that was merged with theirs there %s.%n",
+              "No answer from %s. If the ledger has lost its copy of the merges there, a record that was merged with theirs %s.%n",
               String.join(", ", unasked),
               undo ? "stays hidden until you name it" : "is hidden once that site is back");
     }
@@ -125,13 +143,20 @@ public final class WithdrawCommand extends LedgerCommand {
   }
 
   private int report(Erasure erasure) {
-    out()
-        .println(
-            erasure.isComplete()
-                ? "They are erased from every node's files."
-                : ("Not confirmed by %s, where some node does not answer. It erases them once it"
-                        + " is back; repeat this command to confirm that.")
-                    .formatted(String.join(", ", erasure.missing())));
+    if (erasure.isComplete()) {
+      out().println("They are erased from every node's files.");
+    } else if (!erasure.missing().isEmpty()) {
+      out()
+          .printf(
+              "Not confirmed by %s, where some node does not answer. It erases them once it"
+                  + " is back; repeat this command to confirm that.%n",
+              String.join(", ", erasure.missing()));
+    }
+    list(
+        "Not complete, since a restore has undone merges into erased patients. Load those merges again,"
+            + " or give --erase for these, or --undo for one who is another person",
+        "record",
+        erasure.revived());
     out()
         .println(
             "Older backups keep them, and so does each folder that a data set was loaded from,"
@@ -142,7 +167,8 @@ public final class WithdrawCommand extends LedgerCommand {
   private List<String> patients() throws IOException {
     List<String> patients =
         Stream.concat(given.stream(), file == null ? Stream.empty() : linesOf(file))
-            .map(Texts::normalName)
+            // Release 0.2 stored a pseudonym of only no-break spaces.
+            .map(name -> Texts.normalName(name).isEmpty() ? name : Texts.normalName(name))
             .distinct()
             .toList();
     if (patients.isEmpty()) {

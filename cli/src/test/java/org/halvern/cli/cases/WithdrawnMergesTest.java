@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import org.halvern.cli.Run;
 import org.halvern.client.QueryRequest;
 import org.halvern.node.Deadline;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -215,7 +214,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("withdrew by itself")
   void anUndoSparesAMergedRecordsOwnWithdrawal() throws IOException {
     load(mergedRecords()).succeeded();
     run("withdraw", id("old"));
@@ -236,7 +234,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("merged at the retired site")
   void aWithdrawalReachesTheMergesOfARetiredSite(@TempDir Path own) throws IOException {
     try (var sites = new Hospitals(own)) {
       sites.load(mergedRecords()).succeeded();
@@ -249,7 +246,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("shown while the site that merged it was down")
   void aWithdrawalReachesTheMergesOfASiteThatIsDown() throws IOException, InterruptedException {
     load(twoRecords()).succeeded();
     load(export(merged("old", "new"))).succeeded();
@@ -300,6 +296,120 @@ final class WithdrawnMergesTest {
     assertThat(members())
         .as("the other claimant's events")
         .isEqualTo(before.stream().filter(other::equals).toList());
+  }
+
+  @Test
+  void twoWithdrawalsOfMergedRecordsTakeTwoUndos() throws IOException {
+    load(twoRecords()).succeeded();
+    String before = snapshot();
+    load(mergedRecords()).succeeded();
+    run("withdraw", id("old"));
+    run("withdraw", id("new"));
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(run("withdraw", "--undo", id("new")).out()).contains("Still hidden", id("new"));
+      assertThat(members("--snapshot", before)).isEmpty();
+    }
+    run("withdraw", "--undo", id("old"));
+
+    assertThat(members("--snapshot", before)).containsExactly("new", "old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"network, local, ''", "network, local, local:a:", "local, network, ''"})
+  void aWithdrawalReachesTheNameUnderOtherIds(String first, String then, String prefix)
+      throws IOException {
+    load(twoRecords(), "--ids", first).succeeded();
+    String before = snapshot();
+    load(twoRecords(), "--replace", "--ids", then, "--yes").succeeded();
+
+    run("withdraw", prefix + id("new"));
+    assertThat(members()).containsExactly("old");
+    assertThat(members("--snapshot", before)).containsExactly("old");
+
+    run("withdraw", "--undo", prefix + id("new"));
+    assertThat(members()).containsExactly("new", "old");
+    assertThat(members("--snapshot", before)).containsExactly("new", "old");
+  }
+
+  @Test
+  void aChangeOfIdsLinksNoPatientThatItsSourceLacked() throws IOException {
+    Path third = export(patient("third"), result("r3", "third"));
+    load(twoRecords(), "--ids", "network").succeeded();
+    run("load", "--site", "a", "--source", source + "b", third);
+    load(twoRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+    load(third).succeeded();
+
+    run("withdraw", "local:a:" + id("third"));
+
+    assertThat(members()).containsExactly("new", "old", "third");
+  }
+
+  @Test
+  void anErasureReachesTheNamesFromBeforeAMergeWithOtherIds() throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    String before = snapshot();
+    load(mergedRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+
+    run("withdraw", "--erase", id("new"));
+
+    assertThat(members("--snapshot", before)).isEmpty();
+    assertThat(run("export", "--site", "a", "--snapshot", before).out()).doesNotContain(id(""));
+  }
+
+  @Test
+  void anErasedPatientDoesNotReturnInALaterPartUnderOtherIds() throws IOException {
+    load(twoRecords(), "--ids", "network").succeeded();
+    run("withdraw", "--erase", id("old"));
+    load(export(patient("new"), result("r2", "new")), "--replace", "--ids", "local", "--yes")
+        .succeeded();
+    Path later = export(patient("old"), result("r1", "old"));
+
+    requireStop(load(later), "erase local:a:" + id("old"));
+    run("withdraw", "--erase", "local:a:" + id("old"));
+    load(later).succeeded();
+
+    assertThat(members()).containsExactly("new");
+  }
+
+  @Test
+  void unknownPseudonymsAreCountedApartAndStillRecorded() throws IOException {
+    load(mergedRecords()).succeeded();
+
+    assertThat(run("withdraw", id("old"), id("new"), id("third")).out())
+        .contains("Withdrew 2 patients", "1 unknown pseudonym", id("third"))
+        .doesNotContain(id("old"), id("new"));
+
+    load(export(patient("third"), result("r3", "third"))).succeeded();
+    assertThat(members()).isEmpty();
+  }
+
+  @Test
+  void anErasureIsNotCompleteOnceARestoreHasUndoneItsMerge(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords()).succeeded();
+      Path backup = sites.backUp();
+      sites.load(export(merged("old", "new"))).succeeded();
+      sites.run("withdraw", "--erase", id("new")).succeeded();
+      sites.restore(backup);
+
+      Run repeat = sites.run("withdraw", "--erase", id("new"));
+      assertThat(repeat.exitCode()).isEqualTo(3);
+      assertThat(repeat.out()).contains(id("old"));
+
+      sites.load(mergedRecords(), "--replace", "--yes").succeeded();
+      sites.run("withdraw", "--erase", id("old"), id("new")).succeeded();
+      assertThat(sites.events()).noneMatch(event -> event.patient().startsWith(source));
+    }
+  }
+
+  @Test
+  void anErasedPatientsResourceDoesNotReturnUnderADeletedRecord() throws IOException {
+    load(mergedRecords()).succeeded();
+    run("withdraw", "--erase", id("new"));
+    Path export = export(patient("third"), result("r1", "old"));
+
+    requireStop(load(export, "--replace"), "erase " + id("old"));
   }
 
   private String id(String record) {

@@ -20,33 +20,40 @@ public record WithdrawalsClient(HalvernClient client) {
    *
    * @param erasing still at work
    * @param missing out of reach, wholly or in part; they erase once they are back
+   * @param revived records that a restore has parted from erased patients
    */
-  public record Erasure(List<String> erasing, List<String> missing) {
+  public record Erasure(List<String> erasing, List<String> missing, List<String> revived) {
     private static Erasure in(JsonNode reply) {
       return new Erasure(
           ClientJson.strings(reply.required("erasing")),
-          ClientJson.strings(reply.required("missing")));
+          ClientJson.strings(reply.required("missing")),
+          ClientJson.strings(reply.path("revived")));
     }
 
     public boolean isComplete() {
-      return erasing.isEmpty() && missing.isEmpty();
+      return erasing.isEmpty() && missing.isEmpty() && revived.isEmpty();
     }
   }
 
   /**
    * What an act did beyond the patients that it named.
    *
-   * @param merged how many records that are merged with theirs it hid or showed too
-   * @param unasked the sites that could not tell of their merges
+   * @param merged how many records that are linked with theirs it hid or showed too
+   * @param unasked the sites that could not tell of their links, so that the ledger's copy counted
+   * @param unknown the named patients whom no site is known to have
+   * @param stillHidden those whom a linked record's own withdrawal keeps hidden after an undo
    */
-  public record Carried(int merged, List<String> unasked) {}
+  public record Carried(
+      int merged, List<String> unasked, List<String> unknown, List<String> stillHidden) {}
 
   /** Does as {@link #hide}, {@link #undo} or {@link #erase} would. */
   public Carried change(Withdrawals.Order order, List<String> patients) {
     JsonNode reply = post(order, patients);
     return new Carried(
         reply.path("merged").asInt(),
-        reply.path("unasked").valueStream().map(JsonNode::asText).toList());
+        ClientJson.strings(reply.path("unasked")),
+        ClientJson.strings(reply.path("unknown")),
+        ClientJson.strings(reply.path("stillHidden")));
   }
 
   private JsonNode post(Withdrawals.Order order, List<String> patients) {

@@ -25,7 +25,7 @@ public final class Ranges {
         : ofHash(hash(name));
   }
 
-  static int hash(byte[] name) {
+  public static int hash(byte[] name) {
     return Hashing.murmur3_32_fixed().hashBytes(name).asInt();
   }
 

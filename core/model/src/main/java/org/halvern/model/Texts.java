@@ -55,6 +55,12 @@ public final class Texts {
         : whole;
   }
 
+  /** What the site would call this patient of its own after a change of {@code --ids}. */
+  public static String underOtherIds(String name, String site) {
+    String prefix = LOCAL_PREFIX + site + ":";
+    return name.startsWith(prefix) ? name.substring(prefix.length()) : prefix + name;
+  }
+
   /** 0 for a pseudonym of the network. */
   public static int startOfLocalId(String name) {
     return name.startsWith(LOCAL_PREFIX) ? name.indexOf(':', LOCAL_PREFIX.length()) + 1 : 0;

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * key   = murmur3:i32 sha256:byte[12]      of the pseudonym; all zero for the highest ballot
  * state = 0:bit erased:bit ballot:u61 hidden:bit
  * </pre>
+ *
+ * <p>From {@link #FIRST_PAIRED_BALLOT} on an act has an even ballot, and the odd one below it marks
+ * the records that it hid only for their link with a named one. Release 0.4 merges these alike.
  */
 public final class Withdrawals {
   public static final Withdrawals NONE =
@@ -34,6 +37,8 @@ public final class Withdrawals {
   public static final int MAX_PER_REQUEST = 100_000;
   public static final int KEY_BYTES = 16;
   public static final int ENTRY_BYTES = KEY_BYTES + 2 * Long.BYTES;
+
+  public static final long FIRST_PAIRED_BALLOT = 1L << 40;
 
   /** What an admin asks for. */
   public enum Order {
@@ -55,8 +60,13 @@ public final class Withdrawals {
    * What a list says of one patient.
    *
    * @param ballot of the act that counts; 0 if there was none
+   * @param isCarried whether that act hid the patient only for a link with another record
    */
-  public record Entry(boolean isHidden, boolean isErased, long ballot) {}
+  public record Entry(boolean isHidden, boolean isErased, long ballot, boolean isCarried) {
+    public boolean withdrewByItself() {
+      return isHidden && !isCarried;
+    }
+  }
 
   private final List<WithdrawalPage> pages;
   private final Id id;
@@ -100,6 +110,11 @@ public final class Withdrawals {
       entries.putLong(keys.getLong()).putLong(keys.getLong()).putLong(state).putLong(0);
     }
     return decode(entries.flip());
+  }
+
+  /** Hides records for their link with one that the act with this paired ballot has named. */
+  public static Withdrawals carried(ByteBuffer keys, long ballot) {
+    return of(keys, Order.HIDE, ballot - 1);
   }
 
   /** Reads entries in any order. */
@@ -192,7 +207,9 @@ public final class Withdrawals {
 
   /** The next ballot, which is also above this one. */
   public Withdrawals withBallotAbove(long used) {
-    return merge(of(ByteBuffer.allocate(KEY_BYTES), Order.UNDO, Math.max(ballot(), used) + 1));
+    long free = Math.max(ballot(), used) + 1;
+    long next = free > FIRST_PAIRED_BALLOT ? (free | 1) + 1 : free;
+    return merge(of(ByteBuffer.allocate(KEY_BYTES), Order.UNDO, next));
   }
 
   /** The patients, with those whose withdrawal was undone. */
@@ -226,10 +243,13 @@ public final class Withdrawals {
     long high = key.getLong();
     long state =
         pages.get(Ranges.ofHash((int) (high >> Integer.SIZE))).stateOf(high, key.getLong());
+    long ballot = (state & ~WithdrawalPage.ERASED) >> 1;
+    boolean isCarried = ballot > FIRST_PAIRED_BALLOT && ballot % 2 == 1;
     return new Entry(
         (state & WithdrawalPage.HIDDEN) != 0,
         (state & WithdrawalPage.ERASED) != 0,
-        (state & ~WithdrawalPage.ERASED) >> 1);
+        isCarried ? ballot + 1 : ballot,
+        isCarried);
   }
 
   boolean hides(byte[] normalName) {

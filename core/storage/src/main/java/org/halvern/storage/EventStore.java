@@ -3,6 +3,7 @@ package org.halvern.storage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -322,6 +323,13 @@ public final class EventStore implements AutoCloseable {
       head.lastRemoval = stamp;
       cache = new ReadCache(options.cacheBytes());
       return purge.removed();
+    }
+  }
+
+  /** The patients of whom any version may have an event of these sources. It reads every row. */
+  public BitSet patientsEverIn(Set<String> sources) {
+    try (StoreHead.Pin pin = head.pin()) {
+      return Purge.patientsEverIn(pin.state, sources);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.ledger.wire.AcceptLoss;
+import org.halvern.ledger.wire.ChangeLinks;
 import org.halvern.ledger.wire.ChangeWithdrawals;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
@@ -180,7 +181,18 @@ public final class LedgerAdmin {
 
   public void changeWithdrawals(
       String who, byte[] patients, Withdrawals.Order order, WithdrawalsNow ballot) {
-    int count = patients.length / Withdrawals.KEY_BYTES;
+    changeWithdrawals(
+        who, ChangeWithdrawals.newBuilder().setKeys(ByteString.copyFrom(patients)), order, ballot);
+  }
+
+  public void changeWithdrawals(
+      String who,
+      ChangeWithdrawals.Builder records,
+      Withdrawals.Order order,
+      WithdrawalsNow ballot) {
+    int count =
+        (records.getKeys().size() + records.getLinked().size() + records.getHeld().size())
+            / Withdrawals.KEY_BYTES;
     Act act =
         new Act(
             who,
@@ -191,12 +203,13 @@ public final class LedgerAdmin {
                 : List.of(order.name().toLowerCase(Locale.ROOT)),
             List.of());
     ChangeWithdrawals.Builder change =
-        ChangeWithdrawals.newBuilder()
-            .setKeys(ByteString.copyFrom(patients))
-            .setOrder(order.name())
-            .setBallot(ballot.getBallot())
-            .setEpoch(ballot.getEpoch());
+        records.setOrder(order.name()).setBallot(ballot.getBallot()).setEpoch(ballot.getEpoch());
     act(act, Command.newBuilder().setChangeWithdrawals(change));
+  }
+
+  /** It changes no withdrawal, and is not audited. */
+  public void changeLinks(String site, ChangeLinks change) {
+    ledger.callOnce(about(site).setChangeLinks(change));
   }
 
   private Result act(String who, String kind, String subject, Command.Builder command) {

@@ -139,7 +139,11 @@ public final class LedgerClient implements AutoCloseable {
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.ERASURE,
-            (_, _) -> ErasureProgress.newBuilder().setDone(isDone.getAsBoolean()).build());
+            (_, _) ->
+                ErasureProgress.newBuilder()
+                    .setDone(isDone.getAsBoolean())
+                    .addAllSeats(witnessing.seats())
+                    .build());
   }
 
   public WithdrawalCalls withdrawals() {

@@ -5,10 +5,13 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import org.halvern.ledger.wire.LinksCopied;
 import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.PairsAfter;
 import org.halvern.ledger.wire.RecordKeys;
 import org.halvern.model.ErrorCode;
@@ -37,31 +40,55 @@ public record MergeCalls(NodeContext node) {
   public static final RpcMethod<MergedPairs, RecordKeys> CARRY =
       RpcMethod.unary("merges.v1/Carry", MergedPairs.parser(), RecordKeys.parser(), Role.SITE);
 
+  /** Served by the ledger, which brings its copy of the caller's links up to date. */
+  public static final RpcMethod<Nothing, LinksCopied> COPY =
+      RpcMethod.unary("merges.v1/Copy", Nothing.parser(), LinksCopied.parser(), Role.SITE);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   public Set<ByteString> shownBesideHidden(List<MergedPair> pairs) {
     Set<ByteString> shown = new HashSet<>();
     Lists.partition(pairs, PAIRS_PER_CALL)
-        .forEach(some -> shown.addAll(call(COMPARE, some).getKeysList()));
+        .forEach(some -> shown.addAll(compare(COMPARE, some).getKeysList()));
     return shown;
   }
 
   public void carryWithdrawals(List<MergedPair> pairs) {
-    Lists.partition(pairs, PAIRS_PER_CALL).forEach(some -> call(CARRY, some));
+    Lists.partition(pairs, PAIRS_PER_CALL).forEach(some -> compare(CARRY, some));
   }
 
-  private RecordKeys call(RpcMethod<MergedPairs, RecordKeys> method, List<MergedPair> pairs) {
-    MergedPairs request = MergedPairs.newBuilder().addAllPairs(pairs).build();
+  /** False if the ledger is not upgraded yet. */
+  public boolean haveLinksCopied() {
+    return call(COPY, Nothing.getDefaultInstance())
+        .orElse(LinksCopied.getDefaultInstance())
+        .getDone();
+  }
+
+  private RecordKeys compare(RpcMethod<MergedPairs, RecordKeys> method, List<MergedPair> pairs) {
+    return call(method, MergedPairs.newBuilder().addAllPairs(pairs).build())
+        .orElseThrow(() -> noLedger("not upgraded yet"));
+  }
+
+  /** Empty if the ledger's release lacks the method. */
+  private <Q, R> Optional<R> call(RpcMethod<Q, R> method, Q request) {
+    boolean isOlder = false;
     for (NodeConfig ledger : node.cluster().nodes(Role.LEDGER)) {
       try {
-        return node.rpcClient().callDirect(ledger, method, request, TIMEOUT).join();
-      } catch (CompletionException _) {
+        return Optional.of(node.rpcClient().callDirect(ledger, method, request, TIMEOUT).join());
+      } catch (CompletionException e) {
         // Any of its nodes can answer.
+        isOlder |= String.valueOf(e.getMessage()).contains("it has no method " + method.name());
       }
     }
-    throw new Refusal(
+    if (!isOlder) {
+      throw noLedger("out of reach");
+    }
+    return Optional.empty();
+  }
+
+  private static Refusal noLedger(String state) {
+    return new Refusal(
         ErrorCode.NO_LEDGER,
-        "merged records must be compared with the withdrawals, and the ledger is out of reach or"
-            + " not upgraded yet");
+        "linked records must be compared with the withdrawals, and the ledger is " + state);
   }
 }

@@ -196,6 +196,10 @@ final class Witnessing {
     this.seating = seating;
   }
 
+  Set<String> seats() {
+    return seating.get().nodes();
+  }
+
   /** Those that are configured, and those that this replica knows to have seats. */
   Set<String> replicasOf(String site) {
     Set<String> replicas = new TreeSet<>(seating.get().nodes());

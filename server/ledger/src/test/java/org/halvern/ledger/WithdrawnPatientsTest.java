@@ -6,12 +6,14 @@ import static org.halvern.ledger.Refusals.assertRefused;
 import static org.halvern.model.Refusal.Kind.CONFLICT;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.ledger.wire.ChangeWithdrawals;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Review;
@@ -310,6 +312,20 @@ final class WithdrawnPatientsTest extends ThreeSites {
     assertThat(found(after).snapshot().directory().hidesOthers()).isFalse();
     assertThat(listOf(found(before).snapshot()).hidden()).isEqualTo(100_001);
     assertThat(listOf(between).hidden()).isEqualTo(100_000);
+  }
+
+  @Test
+  void aRecordsOwnWithdrawalOutlastsALaterActThatWasCarriedToItFirst() {
+    WithdrawalsNow own = ballot();
+    ByteString key = ByteString.copyFrom(Withdrawals.keysOf(List.of("p")));
+    ledger.admin.changeWithdrawals(
+        "admin", ChangeWithdrawals.newBuilder().setLinked(key), Order.HIDE, ballot());
+    change(Order.HIDE, own);
+
+    ledger.admin.changeWithdrawals(
+        "admin", ChangeWithdrawals.newBuilder().setLinked(key), Order.UNDO, ballot());
+
+    assertThat(list().hides("p")).isTrue();
   }
 
   private void act(Order order, SiteLog... told) {

@@ -1286,13 +1286,16 @@ components:
       required: [withdrawn, erased]
       properties:
         patients: {type: integer, description: The distinct pseudonyms of this request.}
-        merged: {type: integer, description: "The records, merged with theirs, that it has hidden or shown too."}
-        unasked: {type: array, items: {type: string}, description: Sites that could not tell of their merges.}
+        merged: {type: integer, description: "The records, linked with theirs, that it has hidden or shown too."}
+        unasked: {type: array, items: {type: string}, description: "Sites that could not tell of their links, so that the ledger's copy counted."}
+        unknown: {type: array, items: {type: string}, description: The request's pseudonyms that no site is known to have.}
+        stillHidden: {type: array, items: {type: string}, description: Those that a linked record's own withdrawal keeps hidden after an undo.}
         withdrawn: {type: integer, description: "All pseudonyms that are hidden now, the erased too."}
         erased: {type: integer}
         complete: {type: boolean, description: Whether the erased have left every node's files.}
         erasing: {type: array, items: {type: string}, description: Sites and ledger nodes that are still at work.}
         missing: {type: array, items: {type: string}, description: Sites and ledger nodes that cannot say.}
+        revived: {type: array, items: {type: string}, description: Records that a restore has parted from erased patients.}
     Texts: {type: array, items: {type: string}}
     Cells:
       type: array

@@ -315,10 +315,16 @@ public final class SourceFolder implements Closeable {
   private void sweep() throws IOException {
     Set<Path> needed = new HashSet<>(states.keySet());
     states.values().stream().flatMap(this::filesOf).forEach(needed::add);
+    boolean hasDeleted = false;
     for (Path file : files()) {
       if (!needed.contains(file)) {
         Files.delete(file);
+        hasDeleted = true;
       }
+    }
+    if (hasDeleted) {
+      // A power cut must not bring an erased patient's rows back.
+      Fsync.of(path);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,6 +114,23 @@ public final class Purge {
           }
           return past;
         });
+  }
+
+  /** The patients of whom any version may have an event of these sources. */
+  public static BitSet patientsEverIn(StoreState state, Set<String> sources) {
+    var patients = new BitSet();
+    for (Layer layer : state.layers()) {
+      RowSource source = layer.source();
+      RoaringBitmap retractions = source.retractions(layer.rows());
+      for (int row = 0; row < layer.rows(); row++) {
+        if (!retractions.contains(row)
+            && !patients.get(source.patient(row))
+            && sources.contains(source.variant(row).source())) {
+          patients.set(source.patient(row));
+        }
+      }
+    }
+    return patients;
   }
 
   /** The rows that still stood, on which all replicas agree. */

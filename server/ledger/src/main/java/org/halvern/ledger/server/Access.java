@@ -42,6 +42,7 @@ final class Access {
       case WITHDRAWALS_NOW,
           TAKE_BALLOT,
           CHANGE_WITHDRAWALS,
+          CHANGE_LINKS,
           CREATE_TOKEN,
           REVOKE_TOKEN,
           READ_FORMER_TOKENS,

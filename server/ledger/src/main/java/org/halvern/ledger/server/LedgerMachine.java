@@ -19,12 +19,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.halvern.ledger.state.LedgerDigest;
 import org.halvern.ledger.state.LedgerState;
+import org.halvern.ledger.state.LinkCopies;
 import org.halvern.ledger.state.StoreCheck;
 import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Genesis;
+import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.Restore;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
@@ -214,6 +216,14 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   long sitesChangedInDoubt() {
     return locked(() -> state == null ? 0 : state.sitesChangedInDoubt());
+  }
+
+  LinkCopies.Copy linksOf(String site) {
+    return locked(() -> open().linksOf(site));
+  }
+
+  List<MergedPair> mergesLostBy(String site) {
+    return locked(() -> open().mergesLostBy(site));
   }
 
   long sealedWithdrawals() {

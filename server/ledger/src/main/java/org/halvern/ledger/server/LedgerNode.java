@@ -75,7 +75,19 @@ public final class LedgerNode {
             new CallHandler(node, replica, machine, reviewer, witnesses, commands, relayed));
 
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
-    new WithdrawalRoutes(node, machine, client.admin(), witnesses).addTo(node.http());
+    Runnable catchUp =
+        () -> {
+          var _ = client.admin().withdrawals();
+          replica.await(machine.unseal(client.reach()), SiteWitness.LONG_TIMEOUT);
+        };
+    var links = new SiteLinks(node, machine, client.admin(), replica::hasSwitched, catchUp);
+    new WithdrawalRoutes(
+            node,
+            machine,
+            client.admin(),
+            witnesses,
+            new LinkedRecords(node, links, client.admin()))
+        .addTo(node.http());
     new StopWaitingRoute(node, client.admin(), replica::hasSwitched).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
     new RebuildRoutes(node, replica, witness, witnesses, reviewer, client.audit(), scratch)

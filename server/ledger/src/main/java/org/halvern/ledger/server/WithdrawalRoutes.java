@@ -2,8 +2,10 @@ package org.halvern.ledger.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -14,7 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
-import org.halvern.ledger.server.MergedRecords.Reached;
+import org.halvern.ledger.server.LinkedRecords.Reached;
 import org.halvern.ledger.wire.ErasureProgress;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
@@ -38,23 +40,15 @@ record WithdrawalRoutes(
     LedgerMachine machine,
     LedgerAdmin admin,
     WitnessQuorum witnesses,
-    MergedRecords merged) {
+    LinkedRecords linked) {
   private static final String PATH = "/v1/admin/withdrawals";
   private static final List<String> FIELDS = List.of("patients", "erase", "undo");
   private static final int MAX_BODY_BYTES = 32 << 20;
 
-  WithdrawalRoutes(
-      NodeContext node, LedgerMachine machine, LedgerAdmin admin, WitnessQuorum witnesses) {
-    this(node, machine, admin, witnesses, new MergedRecords(node, machine, admin));
-  }
-
   void addTo(HttpServer http) {
-    merged.serveSites();
+    linked.serveSites();
     http.post(PATH, Permission.ADMIN, this::withdraw);
-    http.get(
-        PATH,
-        Permission.ADMIN,
-        (request, _) -> Json.send(request, 200, withProgress(describe(sureList()))));
+    http.get(PATH, Permission.ADMIN, (request, _) -> Json.send(request, 200, progress()));
   }
 
   private void withdraw(Context request, Principal who) throws IOException, InterruptedException {
@@ -70,22 +64,20 @@ record WithdrawalRoutes(
     var key = new RequestKey(sent.text() + order + Hashing.sha256().hashBytes(keys), sent.turn());
     LedgerAdmin once = admin.under(order == Order.UNDO ? key.needingTurn() : key);
 
-    WithdrawalsNow before = sureList();
-    List<ByteString> named =
-        patients.stream()
-            .map(name -> ByteString.copyFrom(Withdrawals.keysOf(List.of(name))))
-            .toList();
-    Reached reached = order == Order.UNDO ? merged.hiddenWith(named, before) : null;
-    byte[] people = keys;
-    if (reached != null) {
-      people = Bytes.concat(keys, ByteString.copyFrom(reached.linked()).toByteArray());
-      keys = Bytes.concat(keys, ByteString.copyFrom(reached.records()).toByteArray());
-    }
+    Set<ByteString> named = ImmutableSet.copyOf(Lists.transform(patients, NameSearch::keyOf));
+    Set<ByteString> nameless = linked.unknownAmong(named, sureList());
+    Reached reached = order == Order.UNDO ? linked.planUndo(named) : null;
+    byte[] people =
+        reached == null
+            ? keys
+            : ByteString.copyFrom(new RecordGraph(reached.links().pairs()).recordsOf(named))
+                .toByteArray();
     WithdrawalsNow ballot = once.takeBallot(who.name(), people, order);
     spread(ballot, "most sites must be up to keep a withdrawal; repeat this once they are");
-    once.changeWithdrawals(who.name(), keys, order, ballot);
     if (reached == null) {
-      reached = merged.hideWith(who.name(), named, before, ballot);
+      reached = linked.hide(who.name(), named, order, once, ballot);
+    } else {
+      LinkedRecords.undo(who.name(), named, reached, once, ballot);
     }
     WithdrawalsNow now =
         spread(
@@ -94,8 +86,19 @@ record WithdrawalRoutes(
                 + " repeat it once most sites are up");
 
     ObjectNode reply = describe(now).put("patients", patients.size());
-    reply.put("merged", reached.records().size()).putPOJO("unasked", reached.unasked());
-    Json.send(request, 200, order == Order.ERASE ? withProgress(reply) : reply);
+    reply.put("merged", reached.records().size()).putPOJO("unasked", reached.links().unasked());
+    // A record that was merged away may never have had an event.
+    Set<ByteString> unknown =
+        Sets.difference(nameless, new RecordGraph(reached.links().pairs()).linkedRecords());
+    reply.putPOJO("unknown", among(patients, unknown));
+    if (order == Order.UNDO) {
+      reply.putPOJO("stillHidden", among(patients, reached.held()));
+    }
+    Json.send(request, 200, order == Order.ERASE ? withProgress(reply, now) : reply);
+  }
+
+  private static List<String> among(List<String> patients, Set<ByteString> keys) {
+    return patients.stream().filter(name -> keys.contains(NameSearch.keyOf(name))).toList();
   }
 
   private WithdrawalsNow sureList() {
@@ -130,8 +133,13 @@ record WithdrawalRoutes(
         .put("erased", list.getErased());
   }
 
+  private ObjectNode progress() {
+    WithdrawalsNow list = sureList();
+    return withProgress(describe(list), list);
+  }
+
   /** The ledger's nodes drop the pseudonyms only once the sites have, so they are asked last. */
-  private ObjectNode withProgress(ObjectNode reply) {
+  private ObjectNode withProgress(ObjectNode reply, WithdrawalsNow list) {
     Set<String> erasing = new TreeSet<>();
     Set<String> silent = new TreeSet<>();
     // This node's configuration may be older than the ledger's list of sites.
@@ -154,14 +162,27 @@ record WithdrawalRoutes(
               SiteWitness.LONG_TIMEOUT);
       for (NodeConfig each : asked) {
         ErasureProgress progress = heard.get(each);
+        // A seat may be that of a node which this one's configuration lacks.
+        if (progress != null
+            && !progress.getSeatsList().stream()
+                .allMatch(seat -> node.cluster().node(seat).isPresent())) {
+          progress = null;
+        }
         if (progress == null || !progress.getDone()) {
           (progress == null ? silent : erasing)
               .add(Objects.requireNonNullElse(each.site(), each.name()));
         }
       }
     }
+    List<String> revived =
+        machine.knownSites().stream()
+            .filter(site -> !machine.isRetired(site))
+            .flatMap(site -> linked.revivedAt(site, list).stream())
+            .distinct()
+            .toList();
     return reply
-        .put("complete", erasing.isEmpty() && silent.isEmpty())
+        .put("complete", erasing.isEmpty() && silent.isEmpty() && revived.isEmpty())
+        .putPOJO("revived", revived)
         .putPOJO("erasing", erasing)
         .putPOJO("missing", silent);
   }
@@ -188,7 +209,8 @@ record WithdrawalRoutes(
     }
     List<String> patients =
         list.valueStream().map(name -> Texts.normalName(name.asText())).distinct().toList();
-    if (patients.contains("")) {
+    // Release 0.2 stored a pseudonym of only no-break spaces, whose normal spelling is empty.
+    if (list.valueStream().anyMatch(name -> name.asText().isBlank())) {
       throw bad("a pseudonym in \"patients\" is empty");
     } else if (patients.size() > Withdrawals.MAX_PER_REQUEST) {
       throw new Refusal(

@@ -47,6 +47,8 @@ enum KeySpace {
   DEFINITION_TEXTS('i'),
   /** Range of patients to its entries of {@code Withdrawals}. */
   WITHDRAWALS('r'),
+  /** Site name, a zero, and a part of the copy of its links. See {@link LinkCopies}. */
+  LINKS('L'),
   /** Number to {@code AuditEntry}, until it is archived. */
   AUDIT('u'),
   /** The last number of an {@code AuditArchive} to it, kept for good. */

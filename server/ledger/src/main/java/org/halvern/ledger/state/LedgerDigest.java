@@ -34,6 +34,7 @@ public final class LedgerDigest {
               VOCABULARIES,
               TOKENS,
               WITHDRAWALS,
+              LINKS,
               DEFINITIONS,
               DEFINITION_TEXTS ->
               add(store, table, value -> value, hasher);

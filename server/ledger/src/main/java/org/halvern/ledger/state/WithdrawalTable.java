@@ -127,7 +127,7 @@ final class WithdrawalTable {
   }
 
   /** The offered key is the one that a ledger would have after losing its disks. */
-  WithdrawalsNow takeBallot(ByteString offeredKey) {
+  WithdrawalsNow takeBallot(ByteString offeredKey, boolean isPaired) {
     requireSure(recovery.epoch(), 0);
     byte[] key = keptKeyOr(offeredKey);
     if (!offeredKey.equals(ByteString.copyFrom(key)) && !lastRebuild().getLostSecret()) {
@@ -137,20 +137,15 @@ final class WithdrawalTable {
               + PUT_SECRET_BACK);
     }
     store.put(KEY, key);
-    Withdrawals next = list.withBallotAbove(store.getLong(SKIPPED_BALLOTS));
+    long floor = isPaired ? Withdrawals.FIRST_PAIRED_BALLOT : 0;
+    Withdrawals next = list.withBallotAbove(Math.max(floor, store.getLong(SKIPPED_BALLOTS)));
     merge(key().seal(next.beyond(list)), Withdrawals.MAX_PATIENTS);
     return now();
   }
 
   WithdrawalsNow change(ChangeWithdrawals change) {
     requireSure(change.getEpoch(), change.getBallot());
-    Withdrawals.Order order = Withdrawals.Order.valueOf(change.getOrder());
-    Withdrawals act =
-        Withdrawals.of(change.getKeys().asReadOnlyByteBuffer(), order, change.getBallot());
-    if (order == Withdrawals.Order.UNDO && list.erasedAmong(act) > 0) {
-      throw Withdrawals.cannotUndo(list.erasedAmong(act));
-    }
-    merge(key().seal(act), Withdrawals.MAX_PATIENTS);
+    merge(key().seal(new WithdrawalAct(change, list).entries()), Withdrawals.MAX_PATIENTS);
     return now();
   }
 

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.ReadWithdrawals;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.auth.Principal;
+import org.halvern.replication.Mark;
 import org.halvern.replication.Seating;
 import org.halvern.testkit.Disks;
 import org.halvern.testkit.KnownBug;
@@ -116,6 +118,23 @@ class ForgetfulSitesTest {
 
       assertThat(cluster.http(stale, "GET", "/v1/admin/withdrawals", "").body())
           .contains("\"added\"");
+    }
+  }
+
+  @Test
+  void anErasureIsNotCompleteWithoutAReplicaThatTheConfigurationLacks() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("grown"))) {
+      cluster.client("grown-1").showErasure(() -> true);
+      String leader = cluster.leader();
+      assertThat(cluster.http(leader, "GET", "/v1/admin/withdrawals", "").body())
+          .contains("missing")
+          .doesNotContain("grown");
+
+      cluster.seats.put(
+          "grown-1", new Seating(Set.of(Set.of("grown-1", "grown-2")), 1, 1, Mark.START));
+
+      assertThat(cluster.http(leader, "GET", "/v1/admin/withdrawals", "").body())
+          .contains("\"grown\"");
     }
   }
 

@@ -353,6 +353,13 @@ public final class LoadRequest {
         && (!isDataSet() || stored.revision() == 1);
   }
 
+  /** Whether that source was loaded with other {@code --ids} than this load has. */
+  boolean hadOtherIds(String source) {
+    Source old = sources.getOrDefault(source, Source.getDefaultInstance());
+    return (old.getGeneration() > 0 || source.equals(SourceNames.LEGACY))
+        && isLocal(old.getIds()) != isLocal(ids());
+  }
+
   private PatientIdsChoice ids() {
     return switch (order.ids()) {
       case UNSAID -> source().getIds();

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -47,6 +48,12 @@ public final class LoadedMerges {
   /** The digests of merged records of which the load's order says nothing. */
   private final Set<String> unspoken;
 
+  /** Those of the records that are merged into erased patients. */
+  private final Set<String> intoErased;
+
+  /** By digest, the names of such records that the load has events of, and no Patient. */
+  private final Map<String, String> ofErased = new TreeMap<>();
+
   private final Set<Merge> parted = new HashSet<>();
   private final List<Merge> takenOver = new ArrayList<>();
   private final List<Merge> made = new ArrayList<>();
@@ -66,6 +73,7 @@ public final class LoadedMerges {
     boolean canMerge = request.order().kind() == LoadOrder.Kind.RESOURCES;
     stored = Multimaps.index(canMerge ? known : Set.of(), Merge::getRecord);
     unspoken = new HashSet<>(stored.keySet());
+    intoErased = Set.copyOf(Multimaps.filterValues(stored, this::isIntoErased).keySet());
     LastRecords.in(request.order().successors()).forEach(this::note);
     toHide = shownBesideHidden.apply(made);
     stopIfUnsettled();
@@ -172,14 +180,42 @@ public final class LoadedMerges {
     }
     return () -> {
       Event event = events.next();
-      if (event != null && !event.deleted() && Differences.tableOf(event).equals("Patient")) {
-        String record = Records.digest(event.patient());
-        if (unspoken.remove(record)) {
-          stored.get(record).stream().filter(this::isOwn).forEach(parted::add);
-        }
+      if (event == null) {
+        ofErased.values().forEach(this::stopAtErasedHistory);
+      } else if (!event.deleted()) {
+        watch(event);
       }
       return event;
     };
+  }
+
+  private void watch(Event event) {
+    boolean isOfPatient = Differences.tableOf(event).equals("Patient");
+    if (isOfPatient || !intoErased.isEmpty()) {
+      String record = Records.digest(event.patient());
+      if (isOfPatient && unspoken.remove(record)) {
+        stored.get(record).stream().filter(this::isOwn).forEach(parted::add);
+        ofErased.remove(record);
+      } else if (intoErased.contains(record)
+          && unspoken.contains(record)
+          && !isErased(event.patient())) {
+        ofErased.put(record, request.patient(event.patient()));
+      }
+    }
+  }
+
+  private boolean isIntoErased(Merge merge) {
+    ByteString survivor = merge.getSurvivorKey();
+    return isOwn(merge)
+        && (survivor.isEmpty()
+            || request.withdrawals().entryOf(survivor.asReadOnlyByteBuffer()).isErased());
+  }
+
+  private void stopAtErasedHistory(String name) {
+    request.stop(
+        ("this export has resources of a record that was merged into an erased patient, and then deleted."
+                + " Have an admin erase %s too, or give --yes if that is another person")
+            .formatted(name));
   }
 
   /** Once all of the load's events have been watched. */

@@ -68,7 +68,11 @@ public record SourceLineage(
 
   /** Whether any source has been emptied, and has no known successor. */
   boolean hasAbandoned() {
-    return named().anyMatch(this::isAbandoned);
+    return abandoned().findAny().isPresent();
+  }
+
+  Stream<String> abandoned() {
+    return named().filter(this::isAbandoned);
   }
 
   private boolean isAbandoned(String old) {

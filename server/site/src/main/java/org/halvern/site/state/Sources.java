@@ -31,7 +31,7 @@ public final class Sources {
 
   Sources(SourcesState saved) {
     sources = new ConcurrentHashMap<>(saved.getSourcesMap());
-    merges = new KeptMerges(saved.getMergesList());
+    merges = new KeptMerges(saved.getMergesList(), saved.getIdChangesList());
     erasedAt = saved.getErasedAt();
     namesErasedAt = saved.getNamesErasedAt();
     emptiedThrough = saved.getEmptiedThrough();
@@ -279,6 +279,7 @@ public final class Sources {
     return SourcesState.newBuilder()
         .putAllSources(sources)
         .addAllMerges(merges.all())
+        .addAllIdChanges(merges.idChanges())
         .setErasedAt(erasedAt)
         .setNamesErasedAt(namesErasedAt)
         .setReadAgainAt(readAgainAt)

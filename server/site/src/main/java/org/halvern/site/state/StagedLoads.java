@@ -32,7 +32,6 @@ import org.halvern.model.Event;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.HoldLoad;
-import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
@@ -106,10 +105,11 @@ public final class StagedLoads {
     return staged.size();
   }
 
-  /** Those that the loads would make. */
-  public List<Merge> merges() {
+  /** What the loads would do, of those that link records. */
+  public List<SourceChange> linking() {
     return staged.values().stream()
-        .flatMap(load -> load.load().getChange().getMergesList().stream())
+        .map(load -> load.load().getChange())
+        .filter(KeptMerges::linksRecords)
         .toList();
   }
 

@@ -39,6 +39,7 @@ import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
+import org.halvern.site.source.ChangedIds;
 import org.halvern.site.source.Difference;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
@@ -273,6 +274,7 @@ public final class BulkLoader {
       throws IOException {
     requireKnown(request.order().insteadOf());
     LoadedMerges merges = mergeKeeper.of(request);
+    ChangedIds ids = mergeKeeper.idsOf(request);
 
     return inScratchFolder(
         folder -> {
@@ -288,7 +290,8 @@ public final class BulkLoader {
               VariedLoads.Turn inTurn =
                   varied
                   .new Turn(
-                      steps.counting(erasures.forComparing(merges.watching(events), request)));
+                      steps.counting(
+                          erasures.forComparing(ids.watching(merges.watching(events)), request)));
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
@@ -314,6 +317,8 @@ public final class BulkLoader {
             change.setCounts(countsOf(expected, difference.addedCount()));
             difference.describeIn(change);
             merges.describeIn(change);
+            ids.describeIn(change);
+            Runnable onceStaged = () -> mergeKeeper.announce(change.build(), merges);
             return erasingNamesIfRefused(
                 () -> {
                   build(bulk, request, difference, steps);
@@ -325,14 +330,9 @@ public final class BulkLoader {
                   return extent == Extent.HOLD
                       ? held(
                           expected,
-                          Long.toString(
-                              commits.stage(
-                                  files, change.build(), merges::requireNoneWithdrawnMeanwhile)),
+                          Long.toString(commits.stage(files, change.build(), onceStaged)),
                           difference)
-                      : outcomeOf(
-                          commits.commit(
-                              files, change.build(), merges::requireNoneWithdrawnMeanwhile),
-                          difference);
+                      : outcomeOf(commits.commit(files, change.build(), onceStaged), difference);
                 });
           }
         });

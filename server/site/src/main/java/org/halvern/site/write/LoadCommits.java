@@ -26,6 +26,7 @@ import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.state.Commands;
 import org.halvern.site.state.Contents;
+import org.halvern.site.state.KeptMerges;
 import org.halvern.site.state.LateCorrections;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.StagedLoads;
@@ -58,10 +59,10 @@ record LoadCommits(SiteLog log, SiteState state) {
    * @param onceStaged may refuse, which drops the load
    */
   long stage(List<Path> files, SourceChange change, Runnable onceStaged) {
-    if (change.getMergesCount() > 0 && !log.replica().hasSwitched()) {
+    if (KeptMerges.linksRecords(change) && !log.replica().hasSwitched()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
-          "a site keeps merges of patients only once all of its replicas are upgraded");
+          "a site keeps merges of patients and changes of --ids only once all of its replicas are upgraded");
     }
     long loadId = ThreadLocalRandom.current().nextLong();
     StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);

@@ -2,22 +2,30 @@ package org.halvern.site.write;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.halvern.ledger.MergeCalls;
+import org.halvern.ledger.wire.Enrolment;
 import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.MergedPairs;
 import org.halvern.ledger.wire.PairsAfter;
 import org.halvern.model.Refusal;
 import org.halvern.model.Withdrawals;
+import org.halvern.site.proto.IdChange;
 import org.halvern.site.proto.Merge;
+import org.halvern.site.proto.SourceChange;
+import org.halvern.site.source.ChangedIds;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.source.LoadedMerges;
+import org.halvern.site.state.KeptMerges;
 import org.halvern.site.state.SiteState;
+import org.jspecify.annotations.Nullable;
 
-/** Sets the site's merged records against the ledger's withdrawals. */
+/** Sets the site's merged and renamed records against the ledger's withdrawals. */
 public final class MergeKeeper {
   private static final Comparator<ByteString> BY_KEY =
       ByteString.unsignedLexicographicalComparator();
@@ -32,6 +40,14 @@ public final class MergeKeeper {
 
   private long carriedFor;
 
+  /** A ledger that was rebuilt may have lost its copy, and enrols the site anew. */
+  private record Copied(Set<Merge> merges, Set<IdChange> idChanges, Enrolment by) {}
+
+  private @Nullable Copied copied;
+
+  /** Whether the ledger may have the links of a load that was dropped since. */
+  private final AtomicBoolean hasListedStaged = new AtomicBoolean();
+
   public MergeKeeper(
       SiteLog log, SiteState state, WithdrawalKeeper withdrawals, MergeCalls ledger) {
     this.log = log;
@@ -42,6 +58,20 @@ public final class MergeKeeper {
 
   LoadedMerges of(LoadRequest request) {
     return new LoadedMerges(request, merges(), this::shownBesideHidden);
+  }
+
+  ChangedIds idsOf(LoadRequest request) {
+    return new ChangedIds(request, state.contents().store(), idChanges());
+  }
+
+  /**
+   * For a load that is staged. Any later withdrawal follows its links, even if the site is down.
+   */
+  void announce(SourceChange change, LoadedMerges merges) {
+    if (KeptMerges.linksRecords(change)) {
+      var _ = ledger.haveLinksCopied();
+    }
+    merges.requireNoneWithdrawnMeanwhile();
   }
 
   private Set<ByteString> shownBesideHidden(List<Merge> merges) {
@@ -64,8 +94,15 @@ public final class MergeKeeper {
       log.apply(SiteLog.nothing());
     }
     // In this order, a load that is adopted meanwhile is not missed.
-    List<Merge> all = new ArrayList<>(state.contents().loads().merges());
-    all.addAll(merges());
+    List<SourceChange> staged = state.contents().loads().linking();
+    List<Merge> all = new ArrayList<>(merges());
+    staged.forEach(change -> all.addAll(change.getMergesList()));
+    hasListedStaged.compareAndSet(false, !staged.isEmpty());
+    var renamed = new BitSet();
+    if (after.getRecord().isEmpty()) {
+      Stream.concat(staged.stream().map(SourceChange::getIdChange), idChanges().stream())
+          .forEach(change -> renamed.or(BitSet.valueOf(change.getPatients().toByteArray())));
+    }
     List<MergedPair> rest =
         pairsOf(all.stream())
             .filter(pair -> BY_KEY.compare(pair.getRecord(), after.getRecord()) > 0)
@@ -75,10 +112,13 @@ public final class MergeKeeper {
     while (end < rest.size() && rest.get(end).getRecord().equals(rest.get(end - 1).getRecord())) {
       end++;
     }
-    return MergedPairs.newBuilder().addAllPairs(rest.subList(0, end)).build();
+    return MergedPairs.newBuilder()
+        .addAllPairs(rest.subList(0, end))
+        .setRenamed(ByteString.copyFrom(renamed.toByteArray()))
+        .build();
   }
 
-  /** Makes up for withdrawals that came while the site could not be asked. For one thread. */
+  /** Makes up for what withdrawals have missed, and renews the ledger's copy. For one thread. */
   public void tidy() {
     if (!log.replica().isLeader() || !log.replica().isServing()) {
       return;
@@ -91,6 +131,27 @@ public final class MergeKeeper {
       carriedOver = merges;
     }
     carriedFor = hidden;
+    renewCopy();
+  }
+
+  private void renewCopy() {
+    if (!state.contents().loads().linking().isEmpty()) {
+      return;
+    }
+    boolean mayHaveDropped = hasListedStaged.getAndSet(false);
+    var now = new Copied(merges(), idChanges(), state.contents().progress().enrolment());
+    boolean hasNeverLinked = copied == null && now.merges.isEmpty() && now.idChanges.isEmpty();
+    if (mayHaveDropped || !(hasNeverLinked || now.equals(copied))) {
+      // This equals no state of an enrolled site, so a failure is tried again.
+      copied = new Copied(Set.of(), Set.of(), Enrolment.getDefaultInstance());
+      if (ledger.haveLinksCopied()) {
+        copied = now;
+      }
+    }
+  }
+
+  private Set<IdChange> idChanges() {
+    return state.contents().sources().merges().idChanges();
   }
 
   private Set<Merge> merges() {
@@ -105,6 +166,7 @@ public final class MergeKeeper {
                 MergedPair.newBuilder()
                     .setRecord(merge.getRecordKey())
                     .setSurvivor(merge.getSurvivorKey())
+                    .setUnsure(merge.getOverruled())
                     .build());
   }
 }

@@ -61,7 +61,8 @@ public final class PatientEraser {
     Withdrawals list = keeper.catchUp();
     PatientTable table = contents.store().patients();
     List<Integer> patients = toErase(table, list);
-    List<MergedAway> mergedAway = contents.sources().merges().intoErased(table, list);
+    List<MergedAway> mergedAway =
+        contents.sources().merges().intoErased(keeper.site(), table, list);
     if (contents.isReplaced()) {
       // The numbers may be those of another history.
       return;

@@ -71,6 +71,10 @@ public final class WithdrawalKeeper {
     return theirs;
   }
 
+  String site() {
+    return site;
+  }
+
   private Withdrawals own() {
     return state.contents().withdrawals().list();
   }

@@ -1,0 +1,225 @@
+package org.halvern.ledger.server;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.MergeCalls;
+import org.halvern.ledger.wire.ChangeWithdrawals;
+import org.halvern.ledger.wire.LinksCopied;
+import org.halvern.ledger.wire.MergedPair;
+import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.ledger.wire.RecordKeys;
+import org.halvern.ledger.wire.WithdrawalsNow;
+import org.halvern.model.Refusal;
+import org.halvern.model.Withdrawals;
+import org.halvern.model.Withdrawals.Entry;
+import org.halvern.model.Withdrawals.Order;
+import org.halvern.node.NodeContext;
+
+/**
+ * Makes withdrawals those of people. A record is hidden while it, or one that is linked with it,
+ * has a withdrawal of its own. See journal/withdrawing-merged-records.md.
+ */
+final class LinkedRecords {
+  /**
+   * What an act has done beyond its order.
+   *
+   * @param records the further ones that it has hidden or shown
+   * @param held the named ones that an undo leaves hidden
+   */
+  record Reached(Set<ByteString> records, Set<ByteString> held, SiteLinks.Found links) {}
+
+  private final NodeContext node;
+  private final SiteLinks sites;
+  private final LedgerAdmin admin;
+  private volatile Withdrawals latest = Withdrawals.NONE;
+
+  LinkedRecords(NodeContext node, SiteLinks sites, LedgerAdmin admin) {
+    this.node = node;
+    this.sites = sites;
+    this.admin = admin;
+  }
+
+  void serveSites() {
+    node.rpcServer()
+        .handleBlocking(
+            MergeCalls.COPY,
+            (_, call) ->
+                LinksCopied.newBuilder().setDone(sites.copy(call.caller().requireSite())).build());
+    node.rpcServer().handleBlocking(MergeCalls.COMPARE, (pairs, _) -> compare(pairs));
+    node.rpcServer()
+        .handleBlocking(
+            MergeCalls.CARRY,
+            (pairs, call) -> {
+              carryMissed(call.caller().name(), pairs.getPairsList());
+              return RecordKeys.getDefaultInstance();
+            });
+  }
+
+  /** Those whom no site's names have, unless that is because they were erased. */
+  Set<ByteString> unknownAmong(Set<ByteString> named, WithdrawalsNow now) {
+    Withdrawals list = listOf(now);
+    sites.catchUp().run();
+    return new NameSearch(sites.machine(), where(named, list, entry -> !entry.isErased()))
+        .unknown();
+  }
+
+  /**
+   * The records that a restore has parted from erased patients, and so may have their events again.
+   * An erasure or an undo of each settles that, as does a load that merges it again.
+   */
+  List<String> revivedAt(String site, WithdrawalsNow now) {
+    List<MergedPair> lost = sites.machine().mergesLostBy(site);
+    Withdrawals list = lost.isEmpty() ? Withdrawals.NONE : listOf(now);
+    Set<ByteString> records =
+        lost.stream()
+            .filter(pair -> in(list, pair.getSurvivor()).isErased())
+            .map(MergedPair::getRecord)
+            .collect(Collectors.toSet());
+    return new NameSearch(
+            sites.machine(), where(records, list, entry -> entry.isHidden() && !entry.isErased()))
+        .namesAt(site);
+  }
+
+  /**
+   * Hides or erases the named records, under the request's key, and hides those linked with them.
+   */
+  Reached hide(
+      String who, Set<ByteString> named, Order order, LedgerAdmin once, WithdrawalsNow act) {
+    Set<ByteString> others = new HashSet<>();
+    if (order == Order.ERASE) {
+      // A name that has been erased no longer leads to the patient's other one.
+      others.addAll(carry(who, named, sites.around(named), act));
+    }
+    once.changeWithdrawals(who, ByteString.copyFrom(named).toByteArray(), order, act);
+    // In this order, a load that is staged after the sites were asked finds the patients hidden.
+    SiteLinks.Found links = sites.around(named);
+    if (!links.pairs().isEmpty()) {
+      // A late copy of a request may have lost to an undo.
+      others.addAll(
+          carry(who, where(named, listOf(admin.withdrawals()), Entry::isHidden), links, act));
+    }
+    return new Reached(others, Set.of(), links);
+  }
+
+  private Set<ByteString> carry(
+      String who, Set<ByteString> from, SiteLinks.Found links, WithdrawalsNow act) {
+    Set<ByteString> others = Sets.difference(new RecordGraph(links.pairs()).recordsOf(from), from);
+    if (others.isEmpty()) {
+      return others;
+    }
+    Withdrawals before = listOf(admin.withdrawals());
+    carryTo(who, others, act);
+    return where(others, before, entry -> !entry.withdrewByItself());
+  }
+
+  /**
+   * What an undo of these records would do. By naming a record, the admin says that it is not the
+   * person at the other end of an unsure link, nor one whose erasure could never be undone.
+   */
+  Reached planUndo(Set<ByteString> named) {
+    SiteLinks.Found links = sites.around(named);
+    Set<ByteString> others =
+        Sets.difference(new RecordGraph(links.pairs()).recordsOf(named), named);
+    Withdrawals list = others.isEmpty() ? Withdrawals.NONE : listOf(admin.withdrawals());
+    Predicate<MergedPair> isOfOthers =
+        pair -> !named.contains(pair.getRecord()) && !named.contains(pair.getSurvivor());
+    Set<ByteString> held =
+        Sets.union(
+            new RecordGraph(
+                    Iterables.filter(
+                        links.pairs(), pair -> !pair.getUnsure() || isOfOthers.test(pair)))
+                .recordsOf(
+                    where(others, list, entry -> entry.withdrewByItself() && !entry.isErased())),
+            new RecordGraph(Iterables.filter(links.pairs(), isOfOthers::test))
+                .recordsOf(where(others, list, Entry::isErased)));
+    return new Reached(
+        where(Sets.difference(others, held), list, Entry::isCarried),
+        where(Sets.intersection(named, held), list, Entry::isHidden),
+        links);
+  }
+
+  static void undo(
+      String who, Set<ByteString> named, Reached plan, LedgerAdmin once, WithdrawalsNow act) {
+    ChangeWithdrawals.Builder change =
+        ChangeWithdrawals.newBuilder()
+            .setKeys(ByteString.copyFrom(Sets.difference(named, plan.held)));
+    if (isPaired(act)) {
+      change.setLinked(ByteString.copyFrom(plan.records)).setHeld(ByteString.copyFrom(plan.held));
+    }
+    once.changeWithdrawals(who, change, Order.UNDO, act);
+  }
+
+  private RecordKeys compare(MergedPairs pairs) {
+    Withdrawals list = listOf(admin.withdrawals());
+    RecordKeys.Builder shown = RecordKeys.newBuilder();
+    for (MergedPair pair : pairs.getPairsList()) {
+      boolean isHidden = in(list, pair.getRecord()).isHidden();
+      if (isHidden != in(list, pair.getSurvivor()).isHidden()) {
+        shown.addKeys(isHidden ? pair.getSurvivor() : pair.getRecord());
+      }
+    }
+    return shown.build();
+  }
+
+  /** For the merges that a withdrawal found neither at their site nor in the copy. */
+  private void carryMissed(String who, List<MergedPair> pairs) {
+    WithdrawalsNow now = admin.withdrawals();
+    Withdrawals list = listOf(now);
+    Map<Long, List<ByteString>> missed = new HashMap<>();
+    for (Set<ByteString> person : new RecordGraph(pairs).all()) {
+      long ballot =
+          person.stream()
+              .map(key -> in(list, key))
+              .filter(Entry::isHidden)
+              .mapToLong(Entry::ballot)
+              .reduce(0, Math::max);
+      person.stream()
+          .filter(key -> !in(list, key).isHidden() && in(list, key).ballot() < ballot)
+          .forEach(key -> missed.computeIfAbsent(ballot, _ -> new ArrayList<>()).add(key));
+    }
+    missed.forEach((ballot, keys) -> carryTo(who, keys, now.toBuilder().setBallot(ballot).build()));
+  }
+
+  private void carryTo(String who, Collection<ByteString> records, WithdrawalsNow act) {
+    for (List<ByteString> some : Iterables.partition(records, Withdrawals.MAX_PER_REQUEST)) {
+      ByteString keys = ByteString.copyFrom(some);
+      ChangeWithdrawals.Builder change = ChangeWithdrawals.newBuilder();
+      admin.changeWithdrawals(
+          who, isPaired(act) ? change.setLinked(keys) : change.setKeys(keys), Order.HIDE, act);
+    }
+  }
+
+  /** Under a ballot of release 0.4, every hidden record counts as named. */
+  private static boolean isPaired(WithdrawalsNow act) {
+    return act.getBallot() > Withdrawals.FIRST_PAIRED_BALLOT;
+  }
+
+  private Withdrawals listOf(WithdrawalsNow named) {
+    if (named.getInDoubt()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger does not know who has withdrawn yet");
+    }
+    Withdrawals list = admin.withdrawalList(named, latest);
+    latest = list;
+    return list;
+  }
+
+  private static Set<ByteString> where(
+      Set<ByteString> keys, Withdrawals list, Predicate<Entry> isWanted) {
+    return Set.copyOf(Sets.filter(keys, key -> isWanted.test(in(list, key))));
+  }
+
+  private static Entry in(Withdrawals list, ByteString key) {
+    return list.entryOf(key.asReadOnlyByteBuffer());
+  }
+}

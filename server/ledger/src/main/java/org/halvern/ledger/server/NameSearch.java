@@ -1,0 +1,105 @@
+package org.halvern.ledger.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.MergedPair;
+import org.halvern.ledger.wire.PackedNames;
+import org.halvern.model.Ranges;
+import org.halvern.model.Texts;
+import org.halvern.model.Withdrawals;
+
+/** Looks through this node's directory for the names that have some keys of {@link Withdrawals}. */
+final class NameSearch {
+  private final LedgerMachine machine;
+  private final Set<ByteString> keys;
+
+  /** The quick hash spares nearly all names the slow one. */
+  private final Set<Integer> quickHashes;
+
+  NameSearch(LedgerMachine machine, Set<ByteString> keys) {
+    this.machine = machine;
+    this.keys = keys;
+    quickHashes =
+        keys.stream().map(key -> key.asReadOnlyByteBuffer().getInt()).collect(Collectors.toSet());
+  }
+
+  static ByteString keyOf(String name) {
+    return ByteString.copyFrom(Withdrawals.keysOf(List.of(name)));
+  }
+
+  /** The keys that no site's names have. */
+  Set<ByteString> unknown() {
+    Set<ByteString> unknown = new HashSet<>(keys);
+    for (String site : machine.knownSites()) {
+      if (!unknown.isEmpty()) {
+        namesAt(site).forEach(name -> unknown.remove(keyOf(name)));
+      }
+    }
+    return unknown;
+  }
+
+  List<String> namesAt(String site) {
+    List<String> found = new ArrayList<>();
+    if (!keys.isEmpty()) {
+      forEachName(
+          site,
+          (name, _) -> {
+            if (isWanted(name)) {
+              found.add(name);
+            }
+          });
+    }
+    return found;
+  }
+
+  /** Links the site's patients of these ordinals with their other names, where either is wanted. */
+  List<MergedPair> renamings(String site, BitSet renamed) {
+    List<MergedPair> pairs = new ArrayList<>();
+    if (!renamed.isEmpty()) {
+      forEachName(
+          site,
+          (name, ordinal) -> {
+            String other = Texts.underOtherIds(name, site);
+            if (renamed.get(ordinal) && (isWanted(name) || isWanted(other))) {
+              pairs.add(
+                  MergedPair.newBuilder()
+                      .setRecord(keyOf(name))
+                      .setSurvivor(keyOf(other))
+                      .setUnsure(true)
+                      .build());
+            }
+          });
+    }
+    return pairs;
+  }
+
+  private boolean isWanted(String name) {
+    return quickHashes.contains(Ranges.hash(name.getBytes(UTF_8))) && keys.contains(keyOf(name));
+  }
+
+  private void forEachName(String site, ObjIntConsumer<String> action) {
+    int ordinal = 0;
+    for (List<byte[]> page = namesFrom(site, 0); !page.isEmpty(); page = namesFrom(site, ordinal)) {
+      for (byte[] name : page) {
+        if (!Ranges.isErased(name)) {
+          action.accept(Texts.normalName(new String(name, UTF_8)), ordinal);
+        }
+        ordinal++;
+      }
+    }
+  }
+
+  private List<byte[]> namesFrom(String site, int ordinal) {
+    return PackedNames.unpack(
+        machine.read(Command.newBuilder().setSite(site).setReadNames(ordinal).build()).getNames());
+  }
+}

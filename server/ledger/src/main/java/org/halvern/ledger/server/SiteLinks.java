@@ -1,0 +1,164 @@
+package org.halvern.ledger.server;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.MergeCalls;
+import org.halvern.ledger.state.LinkCopies;
+import org.halvern.ledger.wire.ChangeLinks;
+import org.halvern.ledger.wire.MergedPair;
+import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.ledger.wire.PairsAfter;
+import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
+import org.halvern.node.config.NodeConfig;
+
+/**
+ * Finds the links between records: merges, and the two names of a patient whose source has changed
+ * {@code --ids}. A site speaks for its own, and the ledger's copy for a site that cannot.
+ *
+ * @param hasSwitched whether every node of the ledger can keep such a copy
+ * @param catchUp returns once this node has applied all that the ledger had committed
+ */
+record SiteLinks(
+    NodeContext node,
+    LedgerMachine machine,
+    LedgerAdmin admin,
+    BooleanSupplier hasSwitched,
+    Runnable catchUp) {
+  private static final int MAX_ATTEMPTS = 5;
+
+  /**
+   * @param unasked the sites that gave no answer, and are not retired
+   */
+  record Found(List<MergedPair> pairs, Set<String> unasked) {}
+
+  /** All merges, and the other names of these people. */
+  Found around(Collection<ByteString> records) {
+    Set<String> active =
+        node.cluster().sites().stream()
+            .filter(site -> !machine.isRetired(site))
+            .collect(Collectors.toSet());
+    Map<String, MergedPairs> bySite = askSites(active);
+    Set<String> unasked = new TreeSet<>(Sets.difference(active, bySite.keySet()));
+    catchUp.run();
+    machine
+        .knownSites()
+        .forEach(site -> bySite.computeIfAbsent(site, _ -> machine.linksOf(site).links()));
+
+    List<MergedPair> pairs = new ArrayList<>();
+    bySite.values().forEach(links -> pairs.addAll(links.getPairsList()));
+    machine.knownSites().forEach(site -> pairs.addAll(machine.mergesLostBy(site)));
+    Set<ByteString> searched = new HashSet<>();
+    while (true) {
+      Set<ByteString> fresh =
+          Set.copyOf(Sets.difference(new RecordGraph(pairs).recordsOf(records), searched));
+      if (!searched.addAll(fresh)) {
+        return new Found(pairs, unasked);
+      }
+      var search = new NameSearch(machine, fresh);
+      bySite.forEach(
+          (site, links) ->
+              pairs.addAll(
+                  search.renamings(site, BitSet.valueOf(links.getRenamed().toByteArray()))));
+    }
+  }
+
+  /** Returns whether the copy now has all that the site had when this was called. */
+  boolean copy(String site) {
+    if (!hasSwitched.getAsBoolean()) {
+      return false;
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        copyOnce(site);
+        return true;
+      } catch (Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.CONFLICT || attempt == MAX_ATTEMPTS) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  /** The copy is read before the site is asked, so an older answer never replaces a newer one. */
+  private void copyOnce(String site) {
+    catchUp.run();
+    LinkCopies.Copy copy = machine.linksOf(site);
+    MergedPairs now = askSites(Set.of(site)).get(site);
+    if (now == null) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "site " + site + " has no leader");
+    }
+    long generation = copy.generation();
+    for (ChangeLinks.Builder change : changes(copy.links(), now, machine.mergesLostBy(site))) {
+      admin.changeLinks(site, change.setGeneration(generation++).build());
+    }
+  }
+
+  private static List<ChangeLinks.Builder> changes(
+      MergedPairs from, MergedPairs to, List<MergedPair> lost) {
+    Set<MergedPair> before = Set.copyOf(from.getPairsList());
+    Set<MergedPair> after = Set.copyOf(to.getPairsList());
+    List<ChangeLinks.Builder> changes = new ArrayList<>();
+    Iterables.partition(Sets.difference(after, before), MergeCalls.PAIRS_PER_CALL)
+        .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllAdded(some)));
+    Iterables.partition(Sets.difference(before, after), MergeCalls.PAIRS_PER_CALL)
+        .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllRemoved(some)));
+    Set<ByteString> merged = after.stream().map(MergedPair::getRecord).collect(Collectors.toSet());
+    Iterables.partition(
+            Iterables.filter(lost, pair -> merged.contains(pair.getRecord())),
+            MergeCalls.PAIRS_PER_CALL)
+        .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllRegained(some)));
+    if (!from.getRenamed().equals(to.getRenamed())) {
+      changes.add(ChangeLinks.newBuilder().setRenamed(to.getRenamed()));
+    }
+    return changes;
+  }
+
+  /** By site, for those that give a whole answer. */
+  private Map<String, MergedPairs> askSites(Set<String> sites) {
+    List<NodeConfig> replicas =
+        sites.stream().flatMap(site -> node.cluster().replicas(site).stream()).toList();
+    Map<String, MergedPairs> heard = new HashMap<>();
+    ask(replicas, ByteString.EMPTY)
+        .forEach(
+            (leader, first) -> {
+              MergedPairs.Builder all = MergedPairs.newBuilder().setRenamed(first.getRenamed());
+              MergedPairs page = first;
+              while (page != null && page.getPairsCount() > 0) {
+                all.addAllPairs(page.getPairsList());
+                page = ask(List.of(leader), page.getPairsList().getLast().getRecord()).get(leader);
+              }
+              if (page != null) {
+                heard.put(leader.requireSite(), all.build());
+              }
+            });
+    return heard;
+  }
+
+  private Map<NodeConfig, MergedPairs> ask(List<NodeConfig> replicas, ByteString after) {
+    return SiteWitness.ask(
+        node,
+        replicas,
+        MergeCalls.LIST,
+        PairsAfter.newBuilder().setRecord(after).build(),
+        SiteWitness.LONG_TIMEOUT,
+        heard -> sitesOf(heard.keySet()).equals(sitesOf(replicas)));
+  }
+
+  private static Set<String> sitesOf(Collection<NodeConfig> replicas) {
+    return replicas.stream().map(NodeConfig::requireSite).collect(Collectors.toSet());
+  }
+}

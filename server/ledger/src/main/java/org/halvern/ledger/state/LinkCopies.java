@@ -1,0 +1,82 @@
+package org.halvern.ledger.state;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.ledger.wire.ChangeLinks;
+import org.halvern.ledger.wire.MergedPair;
+import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.model.Refusal;
+
+/** What each site last said of its linked records, for the time when it is down or retired. */
+public final class LinkCopies {
+  /**
+   * @param generation how many changes it has had
+   */
+  public record Copy(long generation, MergedPairs links) {}
+
+  private static final String KEPT = "kept";
+  private static final String LOST = "lost";
+
+  private final Store store;
+
+  LinkCopies(Store store) {
+    this.store = store;
+  }
+
+  Copy of(String site) {
+    MergedPairs.Builder links = MergedPairs.newBuilder().addAllPairs(pairs(site, KEPT));
+    byte[] renamed = store.get(key(site, "renamed"));
+    if (renamed != null) {
+      links.setRenamed(ByteString.copyFrom(renamed));
+    }
+    return new Copy(store.getLong(key(site, "generation")), links.build());
+  }
+
+  /** The merges that the site had when a loss was accepted, and has not told of since. */
+  List<MergedPair> lostBy(String site) {
+    return pairs(site, LOST);
+  }
+
+  /** The load that would part them may never come, so they are unsure from now on. */
+  void noteLoss(String site) {
+    for (MergedPair pair : pairs(site, KEPT)) {
+      MergedPair lost = pair.toBuilder().setUnsure(true).build();
+      store.delete(key(site, KEPT, pair));
+      store.put(key(site, LOST, lost), lost);
+    }
+  }
+
+  private List<MergedPair> pairs(String site, String kind) {
+    List<MergedPair> pairs = new ArrayList<>();
+    store.scan(
+        key(site, kind + ':'),
+        key(site, kind + ';'),
+        (_, pair) -> pairs.add(Store.parse(pair, MergedPair.parser())));
+    return pairs;
+  }
+
+  void change(String site, ChangeLinks change) {
+    if (change.getGeneration() != store.getLong(key(site, "generation"))) {
+      throw new Refusal(Refusal.Kind.CONFLICT, "the links of site " + site + " have just changed");
+    }
+    store.putLong(key(site, "generation"), change.getGeneration() + 1);
+    change.getRemovedList().forEach(pair -> store.delete(key(site, KEPT, pair)));
+    change.getRegainedList().forEach(pair -> store.delete(key(site, LOST, pair)));
+    change.getAddedList().forEach(pair -> store.put(key(site, KEPT, pair), pair));
+    if (change.hasRenamed()) {
+      store.put(key(site, "renamed"), change.getRenamed().toByteArray());
+    }
+  }
+
+  private static byte[] key(String site, String kind, MergedPair pair) {
+    return Bytes.concat(
+        key(site, kind + ':' + pair.getUnsure()),
+        pair.getRecord().concat(pair.getSurvivor()).toByteArray());
+  }
+
+  private static byte[] key(String site, String part) {
+    return KeySpace.LINKS.key(site + '\0' + part);
+  }
+}

@@ -119,6 +119,29 @@ class LayoutTest {
   }
 
   @Test
+  void norIsTheAuthorityWhenItsCertificateIsLost() throws Exception {
+    layOut("--sites=a --hosts=db1").succeeded();
+    Object[] bundle = {"bundle", "--dir", folder, "--out", folder.resolve("out")};
+    Run.of(bundle).succeeded();
+    Path key = folder.resolve("secrets/authority.key");
+    String before = Files.readString(key);
+    Files.delete(folder.resolve("secrets/tls/ca.crt"));
+
+    assertThat(Run.of(bundle).err()).contains("ca.crt", "Copy it back");
+    assertThat(key).hasContent(before);
+  }
+
+  @Test
+  void norByANodeOfItsName() throws Exception {
+    layOut("--sites=a --hosts=db1").succeeded();
+    Path file = folder.resolve("cluster.yaml");
+    Files.writeString(file, Files.readString(file).replace("gateway-1", "ca"));
+
+    assertThat(Run.of("bundle", "--dir", folder, "--out", folder.resolve("out")).err())
+        .contains("another name");
+  }
+
+  @Test
   void aGatewaysCertificateHasItsAliasesAndASpanThatAppleTakes() throws Exception {
     layOut("--sites=a --hosts=db1").succeeded();
     Path file = folder.resolve("cluster.yaml");

@@ -79,6 +79,11 @@ public final class CertificateAuthority {
   public static CertificateAuthority openOrCreate(ClusterDirectory directory, String clusterId)
       throws IOException, GeneralSecurityException {
     if (!Files.exists(certificateFile(directory))) {
+      if (Files.exists(keyFile(directory))) {
+        throw new ConfigException(
+            "%s is missing, and no host would trust a new one. Copy it back from any host's bundle. If none was ever made, delete %s"
+                .formatted(certificateFile(directory), keyFile(directory)));
+      }
       KeyPair keys = newKeys();
       var name = new X500Name("CN=" + clusterId + ",O=Halvern");
       X509v3CertificateBuilder root =
@@ -97,10 +102,19 @@ public final class CertificateAuthority {
 
   /** Issues a node a new key and certificate, unless it has one for its present host. */
   public void ensureIssued(NodeConfig node) throws IOException, GeneralSecurityException {
-    Path file = directory.tlsDir().resolve(node.name() + ".crt");
+    Path file = certificateFileOf(node);
     if (!Files.exists(file) || !namesOf(node).equals(namesIn(file))) {
       issue(node);
     }
+  }
+
+  private Path certificateFileOf(NodeConfig node) {
+    Path file = directory.tlsDir().resolve(node.name() + ".crt");
+    if (file.equals(certificateFile(directory))) {
+      throw new ConfigException(
+          file + " is the authority's, so give the node " + node.name() + " another name");
+    }
+    return file;
   }
 
   /** Replaces a node's key and certificate. */
@@ -119,7 +133,7 @@ public final class CertificateAuthority {
                 false,
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
-    Path file = directory.tlsDir().resolve(node.name() + ".crt");
+    Path file = certificateFileOf(node);
     if (Files.exists(file)) {
       setAside(file); // A crash must not leave it beside the new key.
     }

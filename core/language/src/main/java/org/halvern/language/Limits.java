@@ -41,6 +41,9 @@ public final class Limits {
   /** 10,000 Gregorian years. */
   public static final long DURATION_SECONDS = 3_652_425L * 86_400;
 
+  /** Four times the longest that can be stored, which leaves room for another spelling. */
+  static final int UNIT_CHARACTERS = 1024;
+
   private Limits() {}
 
   static String grouped(long number) {

@@ -49,6 +49,17 @@ final class Literals {
     return text.substring(1, text.length() - 1).replace("\"\"", "\"").strip();
   }
 
+  static String unit(Token quoted) {
+    String unit = text(quoted);
+    if (unit.length() > Limits.UNIT_CHARACTERS) {
+      throw QueryTokens.error(
+          quoted,
+          "This unit is longer than %s characters, which is the limit."
+              .formatted(Limits.grouped(Limits.UNIT_CHARACTERS)));
+    }
+    return unit;
+  }
+
   static Comparison comparison(ComparisonContext comparison) {
     return switch (comparison.operator.getType()) {
       case QueryParser.LESS -> Comparison.LESS;

@@ -103,7 +103,7 @@ record ValueForms(Filters filters) {
   }
 
   private String unit(Token quoted) {
-    return Texts.composed(Literals.text(quoted));
+    return Texts.composed(Literals.unit(quoted));
   }
 
   private void checkNotAsWritten(Token words) {

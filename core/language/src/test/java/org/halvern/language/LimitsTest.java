@@ -120,6 +120,15 @@ class LimitsTest {
   }
 
   @Test
+  void units() {
+    assertThat(ParsedQuery.parse(A + " > 1 \"" + "u".repeat(1024) + "\"").stages()).hasSize(1);
+    String tooLong = "\"" + "u".repeat(1025) + "\"";
+    assertThat(refusal(A + " > 1 " + tooLong)).contains("1,024 characters");
+    assertThat(refusal(A + " CONVERTING " + tooLong + " TO \"g\" TIMES 2 > 1"))
+        .contains("1,024 characters");
+  }
+
+  @Test
   void text() {
     assertThat(refusal(A + " ".repeat(2 << 20)))
         .startsWith("1:1 The query is longer than 2,097,152");

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.halvern.model.Cancellation;
 import org.halvern.storage.segment.DetailColumns;
 import org.halvern.storage.segment.SeriesTable;
 
@@ -99,7 +98,6 @@ final class FormFilters {
 
   /** Equal results are mostly one instance. */
   private EventFilter resolve(int series, int form) {
-    Cancellation.check();
     Supplier<Map<String, String>> tags = Suppliers.memoize(() -> details.texts.tagsIn(pairs));
     EventFilter resolved =
         new FilterResolver(

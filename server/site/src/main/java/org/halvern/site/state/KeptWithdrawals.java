@@ -44,25 +44,27 @@ public final class KeptWithdrawals {
   }
 
   /** Adds an event to a write, or what a purge would leave of it. The log has it all the same. */
-  void admit(long stamp, Event event, List<Event> write) {
+  void admit(long stamp, int format, Event event, List<Event> write) {
     if (!list.erases(event.patient())) {
       write.add(event);
       return;
     }
-    noteMention(stamp);
+    noteReturn(stamp, format);
     event.erased().ifPresent(write::add);
   }
 
-  /**
-   * An erased name gets a number only if the erasure overtook its load. The ledger then has the
-   * name again, so since release 0.5 the erasure counts as ordered anew.
-   */
-  synchronized void noteNewPatients(long stamp, int format, List<String> patients) {
+  /** An erased name gets a number only if the erasure overtook its load. */
+  void noteNewPatients(long stamp, int format, List<String> patients) {
     if (patients.stream().anyMatch(list::erases)) {
-      noteMention(stamp);
-      if (format > Commands.FIFTH_FORMAT) {
-        progress = progress.toBuilder().setOrderedAt(stamp).build();
-      }
+      noteReturn(stamp, format);
+    }
+  }
+
+  /** The log has an erased patient again, so since release 0.5 the erasure is ordered anew. */
+  private synchronized void noteReturn(long stamp, int format) {
+    noteMention(stamp);
+    if (format > Commands.FIFTH_FORMAT) {
+      progress = progress.toBuilder().setOrderedAt(stamp).build();
     }
   }
 

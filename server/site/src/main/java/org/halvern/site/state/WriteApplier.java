@@ -152,7 +152,7 @@ final class WriteApplier {
     List<Event> events = store.newBatch();
     try {
       new EventStreamReader(write.getEvents().newInput())
-          .transferTo(event -> facts.withdrawals.admit(stamp, event, events));
+          .transferTo(event -> facts.withdrawals.admit(stamp, format, event, events));
     } catch (Refusal unreadable) {
       // Releases 0.3 and 0.4 could log such a write. No replica applied it, so nobody was told so.
       return Verdict.newBuilder().setConflict(String.valueOf(unreadable.getMessage())).build();

@@ -94,6 +94,16 @@ class ErasedPatientsTest extends AppliedEntries {
   }
 
   @Test
+  void aWriteThatALaggingReplicaLetThroughOrdersTheErasureAnew() throws IOException {
+    order();
+    long ordered = state.contents().withdrawals().progress().getOrderedAt();
+
+    apply(writes(write(ERASED)));
+
+    assertThat(state.contents().withdrawals().progress().getOrderedAt()).isGreaterThan(ordered);
+  }
+
+  @Test
   void aHoldGoesWithItsErasedEvent() throws IOException {
     List<Event> events = List.of(event("e1", 1, "leaver"), event("e2", 1, "stayer"));
     stage(7, events.stream().map(event -> event.with(Details.NONE.withSource("lab"))).toList());

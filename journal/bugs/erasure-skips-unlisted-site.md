@@ -4,5 +4,4 @@
 - **How it showed.** A ledger host missed the bundle that added site c. With c stopped, `withdraw --erase` exited 0, while c's log still had the patient.
 - **Cause.** The node that took the request asked only the nodes of its own `cluster.yaml`.
 - **Fix.** A site that the ledger knows, and has not retired, counts as missing if that node cannot ask it. It costs one more call to the ledger.
-- **Limit.** A single added replica that the node's file lacks is still passed over. The ledger's record of replicas can name one that was replaced, so going by that could keep an erasure open for good.
 - **Test.** `ForgetfulSitesTest.anErasureIsNotCompleteWithoutASiteThatTheConfigurationLacks`.

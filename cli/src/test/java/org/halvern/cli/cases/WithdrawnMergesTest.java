@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.halvern.cli.Run;
 import org.halvern.client.QueryRequest;
 import org.halvern.node.Deadline;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -410,6 +411,25 @@ final class WithdrawnMergesTest {
     Path export = export(patient("third"), result("r1", "old"));
 
     requireStop(load(export, "--replace"), "erase " + id("old"));
+  }
+
+  @Test
+  @KnownBug("called complete")
+  void anErasureIsNotCompleteOnceARestoreHasUndoneItsChangeOfIds(@TempDir Path own)
+      throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords(), "--ids", "local").succeeded();
+      Path backup = sites.backUp();
+      sites.load(twoRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+      sites.run("withdraw", "--erase", id("new")).succeeded();
+      sites.restore(backup);
+
+      if (sites.run("withdraw", "--erase", id("new")).exitCode() != 3) {
+        assertThat(sites.events())
+            .as("called complete")
+            .noneMatch(event -> event.patient().endsWith(id("new")));
+      }
+    }
   }
 
   private String id(String record) {

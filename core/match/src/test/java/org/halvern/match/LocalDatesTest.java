@@ -21,7 +21,6 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +165,17 @@ class LocalDatesTest {
     var plan = MemoryNetwork.plan(ParsedQuery.parse("\"dx\""), false, Planner.Output.BREAKDOWN);
     assertThat(Breakdowns.found(new MemoryNetwork(events).run(plan, Set.of())))
         .containsAllEntriesOf(Map.of("AGE -1", 1L, "AGE 0", 2L, "AGE 60", 1L, "AGE 70", 1L));
+  }
+
+  @Test
+  void aBirthThatAsOfHidesGivesNoAgeToALaterIndex() {
+    given("p PERSON:birth 2020-01-03", "p stay 2020-01-01 open");
+    String text =
+        "AS OF '2020-01-02'; ('stay' CLIPPED FROM '2020-01-04') AND DURING 'stay'".replace('\'', '"');
+    assertMembers(text + " AND AGE >= 0");
+    var plan = MemoryNetwork.plan(ParsedQuery.parse(text), false, Planner.Output.BREAKDOWN);
+    assertThat(Breakdowns.found(new MemoryNetwork(events).run(plan, Set.of())))
+        .containsEntry("AGE -1", 1L);
   }
 
   @Test
@@ -321,7 +331,6 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the joined period has lost its last entry's date")
   void soDoesTheClipOfAJoinedPeriod() {
     given("p drug 2020-12-01", "p drug 2021-01-01", "p bleed 2020-12-31T21:00-05:00");
     assertThat(answer("'drug' LASTING UNTIL THE NEXT 'bleed' CLIPPED FROM '2021-01-01'"))
@@ -330,7 +339,6 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the clip has made two periods equal")
   void aClipGivesNoPeriodTwice() {
     given("p stay 2020-12-28T12:00+11:00 2021-01-01T08:00+11:00", "p stay 2021-01-01 2021-01-01");
     assertThat(answer("'stay' CLIPPED FROM '2021-01-01'").values())
@@ -338,6 +346,52 @@ class LocalDatesTest {
         .map(Period::start)
         .as("the clip has made two periods equal")
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aJoinedPeriodReachesTheDateOfEachEntry() {
+    given("p drug 2020-12-31", "p bleed 2020-12-31", "p drug 2020-12-31T20:00-05:00");
+    given("p drug 2021-01-01", "p bleed 2020-12-31T21:00-05:00");
+    given("p stay 2020-12-31 2021-01-01", "p stay 2021-01-01T05:00Z 2021-01-01");
+    for (String query :
+        List.of(
+            "'drug' LASTING UNTIL THE NEXT 'bleed'",
+            "'stay' LASTING UNTIL 12 HOURS BEFORE ITS END")) {
+      assertThat(answer(query).get("p").periods())
+          .map(LocalDatesTest::dates)
+          .containsExactly("2020-12-31 2021-01-01");
+    }
+  }
+
+  @Test
+  void aClipDoesNotUniteTwoStaysOfOneMorning() {
+    given(
+        "p stay 2020-12-28T12:00+11:00 2021-01-01T08:00+11:00",
+        "p stay 2021-01-01T09:00+11:00 2021-01-05T10:00+11:00",
+        "p first 2021-01-01T07:30+11:00",
+        "p between 2021-01-01T08:30+11:00",
+        "p second 2021-01-01T09:30+11:00");
+    String stays = "('stay' CLIPPED FROM '2021-01-01')";
+    assertMembers("'first' AND DURING " + stays, "p");
+    assertMembers("'between' AND DURING " + stays);
+    assertMembers("'second' AND DURING " + stays, "p");
+    assertMembers("'first' AND 'second' IN THE SAME SPAN OF " + stays);
+    assertMembers("'second' AND 'first' IN THE SAME SPAN OF " + stays);
+    assertThat(answer(stays).get("p").periods()).hasSize(2);
+  }
+
+  @Test
+  void aClipThatCutsNothingLeavesWhatAJoinedPeriodHolds() {
+    given(
+        "p stay 2020-12-28 2020-12-31",
+        "p stay 2020-12-29T12:00-08:00 2020-12-31T20:00-08:00",
+        "p dx 2021-01-01",
+        "q stay 2020-12-28 2020-12-31",
+        "q stay 2020-12-29T12:00-05:00 2021-01-01T00:30-05:00",
+        "q dx 2020-12-31T23:00-08:00");
+    for (String clip : List.of("", " CLIPPED FROM '2020-01-01' TO '2021-12-31'")) {
+      assertMembers("'dx' AND DURING ('stay' LASTING UNTIL ITS END" + clip + ")", "p", "q");
+    }
   }
 
   @Test

@@ -25,17 +25,29 @@ final class Spans {
 
   /** The first instant of the parts, on the first local date that any of them holds. */
   private static Moment startOf(List<StepMatch> run) {
-    Moment first = run.getFirst().from();
+    List<Moment> starts = run.stream().map(StepMatch::from).toList();
+    Moment first = Collections.min(starts, Moment.ORDER);
     Moment local =
-        run.stream().map(StepMatch::from).min(comparingLong(Moment::local)).orElseThrow();
-    return local.date() < first.date()
+        Collections.min(
+            starts,
+            comparingLong(Moment::local).thenComparing(start -> start.kind() != Kind.FIRST_DATE));
+    return local.date() < first.date() || local.kind() == Kind.FIRST_DATE
         ? new Moment(first.time(), local.local(), local.kind())
         : first;
   }
 
   /** The last end of the parts, on the last local date that any of them holds. */
   private static Moment endOf(List<StepMatch> run) {
-    List<Moment> ends = run.stream().map(StepMatch::to).toList();
+    List<Moment> ends = new ArrayList<>(run.stream().map(StepMatch::to).toList());
+    Moment entry =
+        run.stream()
+            .map(StepMatch::from)
+            .max(comparingLong(Moment::local).thenComparingLong(Moment::time))
+            .orElseThrow();
+    if (startOf(run).date() < entry.date()
+        && ends.stream().allMatch(end -> end.date() < entry.date())) {
+      ends.add(new Moment(entry.time(), entry.local(), Kind.TIMED));
+    }
     List<Moment> timed = ends.stream().filter(end -> !end.isDateEnd()).toList();
     if (timed.isEmpty()) {
       return latest(ends);
@@ -44,7 +56,7 @@ final class Spans {
     Moment local = Collections.max(timed, comparingLong(Moment::local));
     Moment time =
         local.date() > instant.date()
-            ? new Moment(instant.time(), local.local(), local.kind())
+            ? new Moment(instant.time(), local.local(), Kind.TIMED)
             : instant;
     Moment last =
         latest(Stream.concat(Stream.of(time), ends.stream().filter(Moment::isDateEnd)).toList());
@@ -86,7 +98,7 @@ final class Spans {
 
   /** In the order of their starts, a span takes along all up to the last one that it reaches. */
   private static List<List<StepMatch>> runs(Stream<StepMatch> spans, long gap) {
-    List<StepMatch> all = spans.sorted(comparing(StepMatch::from, Moment.ORDER)).toList();
+    List<StepMatch> all = spans.sorted(comparingLong(Spans::begunBy).thenComparing(StepMatch::from, Moment.ORDER)).toList();
     boolean hasFirstDates = all.stream().anyMatch(row -> row.from().kind() == Kind.FIRST_DATE);
     List<List<StepMatch>> runs = new ArrayList<>();
     for (int first = 0, last = 0; first < all.size(); first = ++last) {
@@ -95,7 +107,7 @@ final class Spans {
         // No local date is further than this from its instant.
         long horizon = Math.max(row.start(), row.to().time() + gap) + 5 * Times.SECONDS_PER_DAY;
         for (int next = last + 1; next < all.size() && all.get(next).start() <= horizon; next++) {
-          if (all.get(next).start() == row.start()
+          if (begunBy(all.get(next)) == begunBy(row)
               || gapBetween(row.to(), all.get(next).from()) <= gap) {
             last = next;
           } else if (!row.to().isDateEnd() && !hasFirstDates) {
@@ -106,6 +118,13 @@ final class Spans {
       runs.add(all.subList(first, last + 1));
     }
     return runs;
+  }
+
+  /** A span that is clipped to a date has begun by its end, if that is before the date's 00:00 UTC. */
+  private static long begunBy(StepMatch span) {
+    return span.from().kind() == Kind.FIRST_DATE && !span.to().isDateEnd()
+        ? Math.min(span.start(), span.to().time())
+        : span.start();
   }
 
   private static long gapBetween(Moment end, Moment start) {

@@ -85,10 +85,12 @@ final class Steps {
   }
 
   private Stream<StepMatch> periods(Pattern.Periods periods) {
-    return Spans.joined(unjoined(periods), periods.gap())
-        .flatMap(
-            period ->
-                periods.isClipped() ? Spans.clipped(period, periods).stream() : Stream.of(period));
+    Stream<StepMatch> joined = Spans.joined(unjoined(periods), periods.gap());
+    return periods.isClipped() ? Spans.joined(clipped(joined, periods), 0) : joined;
+  }
+
+  private static Stream<StepMatch> clipped(Stream<StepMatch> spans, Pattern.Periods periods) {
+    return spans.flatMap(span -> Spans.clipped(span, periods).stream());
   }
 
   private Stream<StepMatch> unjoined(Pattern.Periods periods) {
@@ -97,11 +99,15 @@ final class Steps {
         .flatMap(entry -> lasting(entry, periods.exits()).stream());
   }
 
-  /** A period that is not clipped holds all that its parts do. */
+  /** A period holds all that its parts do, within its clip. */
   private Stream<StepMatch> spans(Pattern spans) {
     return switch (spans) {
-      case Pattern.Periods periods when !periods.isClipped() ->
-          Spans.united(unjoined(periods), periods.gap()).stream();
+      case Pattern.Periods periods -> {
+        List<StepMatch> parts = unjoined(periods).toList();
+        yield periods.isClipped()
+            ? clipped(Stream.concat(parts.stream(), Spans.joined(parts.stream(), periods.gap())), periods)
+            : Spans.united(parts.stream(), periods.gap()).stream();
+      }
       case Pattern.Alternatives(List<Pattern> branches) -> branches.stream().flatMap(this::spans);
       default -> rows(spans, Guard.Tally.INSTANTS).stream();
     };

@@ -21,7 +21,7 @@ import org.halvern.model.Times;
  *   <li>Whether a span that starts on a {@link #FIRST_DATE} has {@link #startsBy begun} goes by
  *       local time.
  *   <li>The edge of joined periods has the utmost instant, and also the utmost local date, of their
- *       edges.
+ *       edges. For their end, that includes the dates of their starts.
  * </ol>
  */
 public final class Datings {

@@ -64,6 +64,14 @@ public final class Rows {
     return Datings.ofEnd(dating(row));
   }
 
+  long localStart(int row) {
+    return Datings.local(starts[row], startDating(row));
+  }
+
+  long localEnd(int row) {
+    return Datings.local(endsOrStarts()[row], endDating(row));
+  }
+
   public long[] endsOrStarts() {
     return ends == null ? starts : ends;
   }

@@ -1,5 +1,7 @@
 package org.halvern.match.eval;
 
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -18,10 +20,51 @@ public final class SpanSweeps {
 
   /** See {@link Op.Join}. */
   public static Rows joined(Rows rows, long gap, Scratch scratch) {
+    if (!hasEarlyEnds(rows)) {
+      return joinedInOrder(rows, gap, scratch);
+    }
+    RowsBuilder sorted = new RowsBuilder(scratch);
+    sorted.addAll(joinedInOrder(byPlace(rows, scratch), gap, scratch));
+    return sorted.build();
+  }
+
+  /**
+   * Where a row comes in the order of joining. East of UTC, a period can end on the date of its
+   * clip before that date's 00:00 UTC, and so before another that seems to start earlier.
+   */
+  private static long place(Rows rows, int row) {
+    return row < rows.size
+            && Datings.isFirstDate(rows.startDating(row))
+            && !Datings.isDateEnd(rows.endDating(row))
+        ? Math.min(rows.starts[row], rows.endsOrStarts()[row])
+        : rows.starts[row];
+  }
+
+  private static boolean hasEarlyEnds(Rows rows) {
+    return rows.datings != null
+        && IntStream.range(0, rows.size).anyMatch(row -> place(rows, row) < rows.starts[row]);
+  }
+
+  /** Only the loops here may read these, as their starts are not in order. */
+  private static Rows byPlace(Rows rows, Scratch scratch) {
+    int[] order =
+        IndirectSort.mergesort(
+            0, rows.size, (one, other) -> Long.compare(place(rows, one), place(rows, other)));
+    long[] starts = scratch.longs(rows.size);
+    long[] ends = scratch.longs(rows.size);
+    long[] datings = scratch.longs(rows.size);
+    for (int at = 0; at < rows.size; at++) {
+      starts[at] = rows.starts[order[at]];
+      ends[at] = rows.endsOrStarts()[order[at]];
+      datings[at] = rows.dating(order[at]);
+    }
+    return new Rows(starts, rows.size, ends, null, null, datings);
+  }
+
+  private static Rows joinedInOrder(Rows rows, long gap, Scratch scratch) {
     long[] starts = scratch.longs(rows.size);
     long[] ends = scratch.longs(rows.size);
     long[] datings = rows.datings == null ? null : scratch.longs(rows.size);
-    long[] ownEnds = rows.endsOrStarts();
     Utmost end = new Utmost(true);
     int[] count = {0};
     forEachRun(
@@ -29,36 +72,48 @@ public final class SpanSweeps {
         gap,
         scratch,
         (from, to) -> {
-          end.clear();
-          for (int row = from; row < to; row++) {
-            end.add(ownEnds[row], rows.endDating(row));
-          }
-          end.reachLatestDate(rows, from, to);
+          end.setToJoinedEnd(rows, from, to);
           int at = count[0]++;
-          starts[at] = rows.starts[from];
+          int first = datings == null ? from : firstByInstant(rows, from, to);
+          starts[at] = rows.starts[first];
           ends[at] = end.time();
           if (datings != null) {
-            datings[at] = Datings.ofRow(ofJoinedStart(rows, from, to), end.dating());
+            datings[at] = Datings.ofRow(ofJoinedStart(rows, first, from, to), end.dating());
           }
         });
     return new Rows(starts, count[0], ends, null, null, datings);
   }
 
-  /** A later start in another zone can have an earlier local date. */
-  private static long ofJoinedStart(Rows rows, int from, int to) {
-    long dating = rows.startDating(from);
-    long earliest = Datings.dateOfKey(rows.starts[from], dating);
+  private static int firstByInstant(Rows rows, int from, int to) {
+    int first = from;
     for (int row = from + 1; row < to; row++) {
-      if (localStart(rows, row) < earliest) {
-        earliest = localStart(rows, row);
-        dating = Datings.withClockOf(rows.starts[from], rows.starts[row], rows.startDating(row));
+      if (Datings.isBefore(
+          rows.starts[row], rows.startDating(row), rows.starts[first], rows.startDating(first))) {
+        first = row;
       }
     }
-    return dating;
+    return first;
+  }
+
+  /** A later start can have an earlier local date, or hold more of the same one by a clip. */
+  private static long ofJoinedStart(Rows rows, int first, int from, int to) {
+    int earliest = from;
+    for (int row = from + 1; row < to; row++) {
+      long lead = rows.localStart(earliest) - rows.localStart(row);
+      if (lead > 0 || (lead == 0 && Datings.isFirstDate(rows.startDating(row)))) {
+        earliest = row;
+      }
+    }
+    long own = rows.startDating(first);
+    return Datings.isFirstDate(rows.startDating(earliest))
+            || rows.localStart(earliest) < Datings.dateOfKey(rows.starts[first], own)
+        ? Datings.withClockOf(rows.starts[first], rows.starts[earliest], rows.startDating(earliest))
+        : own;
   }
 
   /** See {@link Op.United}. */
-  static Rows united(Rows rows, long gap, Scratch scratch) {
+  static Rows united(Rows spans, long gap, Scratch scratch) {
+    Rows rows = hasEarlyEnds(spans) ? byPlace(spans, scratch) : spans;
     if (rows.datings == null) {
       long[] starts = scratch.longs(rows.size);
       forEachRun(
@@ -76,7 +131,7 @@ public final class SpanSweeps {
           long firstDate = Keys.SENTINEL;
           for (int row = from; row < to; row++) {
             if (Datings.isFirstDate(rows.startDating(row))) {
-              firstDate = Math.min(firstDate, localStart(rows, row));
+              firstDate = Math.min(firstDate, rows.localStart(row));
             } else {
               start = Math.min(start, rows.starts[row]);
               clock = Math.min(clock, startClock(rows, row));
@@ -108,7 +163,7 @@ public final class SpanSweeps {
       leastClocks = leastFrom(rows, row -> startClock(rows, row), scratch);
       leastFirstDates =
           leastFrom(
-              rows, row -> isFirstDate.test(row) ? localStart(rows, row) : Keys.SENTINEL, scratch);
+              rows, row -> isFirstDate.test(row) ? rows.localStart(row) : Keys.SENTINEL, scratch);
     }
     long[] ends = rows.endsOrStarts();
     long latest = -Keys.SENTINEL;
@@ -121,7 +176,7 @@ public final class SpanSweeps {
         latest = Math.max(latest, ends[row]);
         latestLocal = Math.max(latestLocal, Datings.local(ends[row], rows.endDating(row)));
       }
-      if (rows.starts[row] < rows.starts[row + 1]
+      if (place(rows, row) < place(rows, row + 1)
           && latest + gap < leastStarts[row + 1]
           && latestClock + gap < leastClocks[row + 1]
           && (leastFirstDates == null || latestLocal + gap < leastFirstDates[row + 1])) {
@@ -143,10 +198,6 @@ public final class SpanSweeps {
 
   private static long startClock(Rows rows, int row) {
     return Datings.clock(rows.starts[row], rows.startDating(row));
-  }
-
-  private static long localStart(Rows rows, int row) {
-    return Datings.local(rows.starts[row], rows.startDating(row));
   }
 
   /** See {@link Op.FindEnd}. It is linear while the windows only move forwards. */

@@ -33,26 +33,34 @@ final class Utmost {
   }
 
   /**
-   * Once the ends of some rows are added: an earlier one in another zone can have a later local
-   * date, and then lends the latest instant its clock.
+   * Becomes the end of some rows that are joined. An earlier end in another zone can have a later
+   * local date, and then lends the latest instant its clock.
    */
-  void reachLatestDate(Rows rows, int from, int to) {
-    if (!found[0] || rows.datings == null) {
+  void setToJoinedEnd(Rows rows, int from, int to) {
+    long[] ends = rows.endsOrStarts();
+    clear();
+    for (int row = from; row < to; row++) {
+      add(ends[row], rows.endDating(row));
+    }
+    if (rows.datings == null) {
       return;
     }
-    long[] ends = rows.endsOrStarts();
-    long origin = Keys.origin(rows.starts[from]);
-    long reached =
-        origin
-            + Times.startOfDay(Datings.local(times[0] - origin, datings[0]))
-            + Times.SECONDS_PER_DAY
-            - 1;
+    long local = -Keys.SENTINEL;
     for (int row = from; row < to; row++) {
-      long local = Datings.local(ends[row], rows.endDating(row));
-      if (!Datings.isDateEnd(rows.endDating(row)) && local > reached) {
-        reached = local;
-        datings[0] = Datings.withClockOf(times[0], ends[row], rows.endDating(row));
+      if (!Datings.isDateEnd(rows.endDating(row))) {
+        local = Math.max(local, rows.localEnd(row));
       }
+    }
+    int entry = entryPastEveryEnd(rows, from, to);
+    if (entry >= 0) {
+      local = rows.localStart(entry);
+      add(rows.starts[entry], Datings.of(Datings.TIMED, rows.starts[entry], local));
+    }
+    if (!found[0]) {
+      return;
+    }
+    if (local >= Datings.dateOfKey(times[0], datings[0]) + Times.SECONDS_PER_DAY) {
+      datings[0] = Datings.of(Datings.TIMED, times[0], local);
     }
     // Hours after a date end, its clock runs into a date that it does not count as reaching.
     if (winner() == 1
@@ -60,6 +68,23 @@ final class Utmost {
       times[0] += Datings.clock(times[1], datings[1]) - Datings.clock(times[0], datings[0]);
       found[1] = false;
     }
+  }
+
+  /**
+   * A period holds its entry's date, even if its exit lies on the evening before. This is the row
+   * whose date a joined period would lose by that, or -1.
+   */
+  private static int entryPastEveryEnd(Rows rows, int from, int to) {
+    int last = from;
+    long firstStart = Keys.SENTINEL;
+    long lastEnd = -Keys.SENTINEL;
+    for (int row = from; row < to; row++) {
+      last = rows.localStart(row) >= rows.localStart(last) ? row : last;
+      firstStart = Math.min(firstStart, rows.localStart(row));
+      lastEnd = Math.max(lastEnd, rows.localEnd(row));
+    }
+    long date = Datings.dateOfKey(rows.starts[last], rows.startDating(last));
+    return date > Math.max(firstStart, lastEnd) ? last : -1;
   }
 
   long time() {

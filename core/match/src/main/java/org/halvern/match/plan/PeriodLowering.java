@@ -25,7 +25,9 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
    * @param dated whether their edges need their local dates
    */
   int rows(Pattern.Periods periods, boolean dated) {
-    return clipped(ops.add(new Op.Join(unjoined(periods, dated), periods.gap())), periods);
+    int cut = clipped(ops.add(new Op.Join(unjoined(periods, dated), periods.gap())), periods);
+    // An edge that is cut to a date holds all of that date, and so can meet another period.
+    return periods.isClipped() && steps.goesByLocalDates() ? ops.add(new Op.Join(cut, 0)) : cut;
   }
 
   int clipped(int rows, Pattern.Periods periods) {

@@ -123,8 +123,13 @@ final class ConceptSets {
       return new Item(isExcluded, true, List.of());
     }
     // Circe takes a set's concepts from the concept table, so one that is not there adds nothing.
-    if (listed.isEmpty() && !withDescendants) {
-      return new Item(isExcluded, false, List.of());
+    // It gets a code that no row has, so that the answer lists it as unmatched.
+    List<String> lines = new ArrayList<>();
+    if (listed.isEmpty()) {
+      lines.add(Selectors.quote(OmopCodes.unlisted(id) + " (not in the vocabulary)"));
+      if (!withDescendants) {
+        return new Item(isExcluded, false, lines);
+      }
     }
     String code = quoted(concept, listed.orElse(OmopCodes.unlisted(id)));
     String selector = (withDescendants ? "UNDER " : "") + code;
@@ -133,8 +138,8 @@ final class ConceptSets {
             + (withName
                 ? " -- " + QueryPhrases.oneLine(concept.text("CONCEPT_NAME", "concept " + id))
                 : "");
-    return new Item(
-        isExcluded, false, withMapped ? List.of(line, "MAPPED TO " + selector) : List.of(line));
+    lines.addAll(withMapped ? List.of(line, "MAPPED TO " + selector) : List.of(line));
+    return new Item(isExcluded, false, lines);
   }
 
   /** The field that lists its concepts, for the one that names a set of them. */

@@ -105,6 +105,17 @@ class TimeQuestionsTest {
   }
 
   @Test
+  void verifyingNewMembersAsksOnlyTheChosenSites() throws IOException {
+    load("a", "chosen", "first,CHOSEN,2024-01-01");
+    String since = "--new-since=" + ask(QueryRequest.of("\"CHOSEN\"")).snapshotId();
+    CLUSTER.run("verify", token("verifier", "admin"), "--sites=a", since, "\"CHOSEN\"").succeeded();
+    for (String site : List.of("a", "b")) {
+      String trail = CLUSTER.run("audit", "--site=" + site, "--who=verifier").succeeded().out();
+      assertThat(trail.contains("query")).as(trail).isEqualTo(site.equals("a"));
+    }
+  }
+
+  @Test
   void aRefusalOfTheEarlierSnapshotSaysSo(@TempDir Path folder) throws IOException {
     String before = ask(QueryRequest.of("\"A\"")).snapshotId();
     Files.writeString(

@@ -19,6 +19,13 @@ final class SitesOption {
     return sites == null ? request : request.atSites(sites);
   }
 
+  /** The request at each chosen site alone, or as it is if none were chosen. */
+  List<QueryRequest> oneByOne(QueryRequest request) {
+    return sites == null
+        ? List.of(request)
+        : sites.stream().map(site -> request.atSites(List.of(site))).toList();
+  }
+
   boolean includes(String site) {
     return sites == null || sites.contains(site);
   }

@@ -110,10 +110,22 @@ public final class VerifyCommand extends HalvernCommand {
 
   private Set<String> membersOn(String id, HalvernClient client, QueryText.Asked asked)
       throws IOException {
-    // Any query describes the snapshot.
-    Answer described = client.query(QueryRequest.of("\"PERSON:death\"").atSnapshot(id));
-    return bruteForce(
-        client, parse(client, asked, described), described, new ReportSums(), Set.of());
+    // Any query describes the snapshot. It must reach no site that was not chosen.
+    for (QueryRequest request :
+        sites.oneByOne(QueryRequest.of("\"PERSON:death\"").atSnapshot(id))) {
+      Answer described;
+      try {
+        described = client.query(request);
+      } catch (Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.BAD_INPUT) {
+          throw refusal;
+        }
+        continue; // That site was added later.
+      }
+      return bruteForce(
+          client, parse(client, asked, described), described, new ReportSums(), Set.of());
+    }
+    return Set.of();
   }
 
   private static ReportSums sumsOf(List<ReportResult> results) {

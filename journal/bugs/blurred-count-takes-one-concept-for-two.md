@@ -6,5 +6,5 @@
 - **Fix.** `ConceptChecks` also asks each site how many patients have such rows under any code. The gateway refuses once the sum reaches a secret number from 2 to 4. The probe names no code of the query, so the refusal is the same for a rare code as for an absent one, and the number can be low. A row corrected to `OMOP:concept_id` no longer counts against this token.
 - **Cost.** That token is also refused for rows that its definition does not read. Each site reads those kinds of rows for such a query.
 - **What we rejected.** Summing over the query's own codes would let two lists differ by one patient. Refusing on any one row would tell of that row.
-- **Limit.** Up to three patients in the whole network can still be miscounted, beside the noise.
+- **Limit.** Up to three patients can still be miscounted, and [the noise leaves room for them](unclear-rows-add-to-the-noise.md).
 - **Test.** `RareAtEachSiteTest.rowsWithoutIdsAreRefusedWhicheverCodesAreAskedFor`.

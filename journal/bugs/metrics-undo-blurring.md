@@ -6,5 +6,5 @@
 - **Fix.** `/metrics` now follows the rule of `stats`: a query's work is shown only to a token that sees exact counts. Others get what `HealthMetrics` lists, which covers every alert in the runbook. It is a list of what is allowed, so a new metric cannot leak by being forgotten.
 - **Rejected.** Refusing the pair of roles: one person can hold two tokens. Publishing the counters only once a minute: that makes the search take 22 minutes.
 - **Cost.** A dashboard of calls, parts or query memory needs a token with `members` too.
-- **Left.** Times are not disguised: an answer's own, and a node's CPU time and latencies. The manual states that limit. A model testing this fix found a query that matched the one rare patient about 6 ms slower by `stats.millis`, and slower in 97 of 120 pairs. It estimated 480 queries for the date, and did not run that search. So the cause, a round that depends on one patient, is still there.
+- **Left.** An answer's own time [told the same](time-tells-of-one-patient.md).
 - **Test.** `SecurityTest.onlyATokenThatSeesExactCountsReadsTheWorkOfQueries`.

@@ -64,6 +64,30 @@ final class ConceptChecks {
     return List.copyOf(kinds);
   }
 
+  long addUnclearPatients(Census census, long soFar) {
+    long patients =
+        soFar
+            + unclearCells.keySet().stream()
+                .map(Rows::kind)
+                .distinct()
+                .mapToLong(census::patientsOf)
+                .sum()
+            + counts.stream()
+                .mapToLong(
+                    count ->
+                        Math.min(
+                            census.patientsOf(count.byId.kind),
+                            census.patientsOf(count.byCode.kind)))
+                .max()
+                .orElse(0);
+    if (census.areTooManyToMiscount(patients)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "This definition cannot be run exactly, since some rows do not say which concept they have. Load again with --replace the OMOP data that release 0.3.0 or earlier loaded, and give a corrected row its code as OMOP:concept_id.");
+    }
+    return patients;
+  }
+
   void check(Census census) {
     unclearCells.forEach(
         (rows, cell) -> {

@@ -300,6 +300,14 @@ public final class DataChecks {
     concepts.check(census);
   }
 
+  /**
+   * Adds those whom a blurred answer may miscount on one snapshot to those on its other. It refuses
+   * a sum for which the noise leaves no room.
+   */
+  public long addUnclearPatients(Census census, long soFar) {
+    return concepts.addUnclearPatients(census, soFar);
+  }
+
   /** Refuses, at its place, a comparison that breaks the {@link UnitRules}. */
   public void checkUnits(Census census, boolean ofAllSites) {
     unitUses()

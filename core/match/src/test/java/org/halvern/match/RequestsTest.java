@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.halvern.match.merge.Strategy;
+import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Ask;
 import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.PreparedPlan;
 import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Sections;
@@ -22,6 +24,7 @@ import org.halvern.match.wire.Weeks;
 import org.halvern.model.Event;
 import org.halvern.model.RangeLists;
 import org.halvern.model.Times;
+import org.halvern.model.query.Probes;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.TimelineGenerator;
@@ -52,6 +55,36 @@ class RequestsTest {
     }
     assertThat(weeks).isGreaterThan(1000);
     assertThat(Weeks.SECONDS).isGreaterThanOrEqualTo(7 * Times.SECONDS_PER_DAY);
+  }
+
+  /** Its asker could time a call that one patient had made necessary. */
+  @Test
+  void aBlurredQueryMakesTheSameCallsWhateverThePatientsHave() {
+    List<String> sites = List.of("a", "b", "c");
+    List<SiteEvent> nothing =
+        sites.stream()
+            .map(
+                site ->
+                    new SiteEvent(site, new Event(site, 1, false, site, "?", 0, Double.NaN, "")))
+            .toList();
+    for (int seed = 0; seed < 200; seed++) {
+      List<SiteEvent> events = new ArrayList<>(nothing);
+      events.addAll(
+          SiteEvent.rescattered(new TimelineGenerator(seed).patients(20, sites), sites, seed));
+      String text = new QueryGenerator(seed).next().replace("; -- the end", "");
+      String report = seed % 3 == 0 ? "\n; REPORT \"*\" EVER AFTER IT CALLED \"r\"" : "";
+      Planner.Output output = seed % 2 == 0 ? Planner.Output.NONE : Planner.Output.BREAKDOWN;
+      Plan plan = MemoryNetwork.plan(TinyDomain.parse(text + report), seed % 5 == 0, output).plan;
+      PreparedPlan blurred = PreparedPlan.of(plan.forBlurring(Probes.NONE));
+      assertThat(calls(blurred, events, seed)).as(text).isEqualTo(calls(blurred, nothing, seed));
+    }
+  }
+
+  private static int calls(PreparedPlan plan, List<SiteEvent> events, int seed) {
+    MemoryNetwork network = new MemoryNetwork(events);
+    network.chooser = MemoryNetwork.anyStrategy(seed);
+    network.run(plan, Set.of());
+    return network.requests.size();
   }
 
   private static int runsOfWeeks(

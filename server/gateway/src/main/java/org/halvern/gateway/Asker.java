@@ -65,6 +65,8 @@ final class Asker {
   /** Those of the last answer. */
   private Withdrawals.Id withdrawals = Withdrawals.Id.NONE;
 
+  private int mostMiscounted;
+
   /** As the ledger knows the question, once {@link #noted} is done. */
   private boolean isUnfinished;
 
@@ -257,10 +259,14 @@ final class Asker {
     return disclosure().blurs() ? (long) (MEAN_BALLAST_BYTES * BALLAST.nextExponential()) : 0;
   }
 
+  Duration pause() {
+    return disclosure().pause(BALLAST);
+  }
+
   /** Once the query is planned. */
   Disclosure disclosure() {
     return Disclosure.blursFor(principal)
-        ? requireNonNull(blurring).disclosure.after(withdrawals)
+        ? requireNonNull(blurring).disclosure.after(withdrawals).allowingFor(mostMiscounted)
         : Disclosure.EXACT;
   }
 
@@ -283,19 +289,23 @@ final class Asker {
 
   /** Refuses a comparison or a count that the stored data make unsound. */
   QueryResult checked(QueryResult answer) {
-    check(answer.query(), answer.census(), answer);
+    long unclear = check(answer.query(), answer.census(), answer, 0);
     if (answer.question().earlier() instanceof Question.Earlier(String _, Question earlier)) {
-      check(
-          earlier.query(),
-          answer.findings().census(earlier.plan().plan.probes(), /* ofEarlier= */ true),
-          answer);
+      var _ =
+          check(
+              earlier.query(),
+              answer.findings().census(earlier.plan().plan.probes(), /* ofEarlier= */ true),
+              answer,
+              unclear);
     }
+    mostMiscounted = answer.question().plan().plan.probes().mostMiscounted();
     withdrawals = answer.snapshot().directory().withdrawals();
     return answer;
   }
 
-  private static void check(ParsedQuery query, Census census, QueryResult answer) {
+  private static long check(ParsedQuery query, Census census, QueryResult answer, long unclear) {
     query.dataChecks().checkUnits(census, answer.isComplete());
     query.dataChecks().checkConcepts(census);
+    return query.dataChecks().addUnclearPatients(census, unclear);
   }
 }

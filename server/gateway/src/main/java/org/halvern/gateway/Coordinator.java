@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -101,6 +102,8 @@ record Coordinator(
             then -> onEarlier(() -> readOn(then, written, memory)));
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
+    // Before the work, or a short time limit would tell how long that takes.
+    Thread.sleep(Comparators.min(asker.pause(), deadline.left()));
     return finishInCommonUnits(attempt, question, memory, abandoned);
   }
 

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.PreparedPlan;
@@ -32,6 +34,8 @@ final class Calls {
    * With more probes than this, the largest site is asked first, since it has nearly every code.
    */
   private static final int FEW_PROBES = 64;
+
+  private static final int ROUNDS_FOR_TIMES = 4;
 
   final List<Findings.Round> rounds = new ArrayList<>();
   final List<Findings.Probed> probed = new ArrayList<>();
@@ -67,8 +71,23 @@ final class Calls {
         0, part.fromRange() == 0 && !sources.isEmpty() ? plan.plan.probes().events().size() : 0);
   }
 
-  boolean hasProbesLeft() {
-    return !unanswered.isEmpty();
+  /** Whether another round is due even if nobody is in doubt. */
+  boolean owesARound() {
+    return !unanswered.isEmpty() || (isPadded() && rounds.size() < mostRounds(plan.plan));
+  }
+
+  /**
+   * Whoever gets blurred counts could time a call that one patient had made necessary. So their
+   * query calls every site in every round that it could need.
+   */
+  private boolean isPadded() {
+    return plan.plan.fingerprints();
+  }
+
+  private static int mostRounds(Plan plan) {
+    return (plan.units().stream().allMatch(Unit::isPresence) ? 1 : ROUNDS_FOR_TIMES)
+        + (plan.breakdown() == null ? 0 : 1)
+        + (plan.extras().reporting() == null ? 0 : 1);
   }
 
   /**
@@ -93,7 +112,7 @@ final class Calls {
           Slice own = probesAll || source == 0 ? probes.slice() : Slice.EMPTY;
           List<Request.Question> ownQuestions = questions.apply(source);
           requests[source] =
-              opening || own.size() > 0 || !ownQuestions.isEmpty()
+              opening || isPadded() || own.size() > 0 || !ownQuestions.isEmpty()
                   ? sent.withPlan(source, request(source, own, opening, ownQuestions))
                   : null;
         });

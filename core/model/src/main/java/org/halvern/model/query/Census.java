@@ -69,7 +69,15 @@ public final class Census {
   }
 
   public boolean hasKind(int kind) {
-    return kind < patientsByKind.length && patientsByKind[kind] >= threshold.ofKinds();
+    return areTooManyToMiscount(patientsOf(kind));
+  }
+
+  public long patientsOf(int kind) {
+    return kind < patientsByKind.length ? patientsByKind[kind] : 0;
+  }
+
+  public boolean areTooManyToMiscount(long patients) {
+    return patients >= threshold.ofKinds();
   }
 
   /** Whether it leaves out what only a few patients have. */

@@ -24,6 +24,11 @@ public record Probes(
     kinds = Objects.requireNonNullElse(kinds, List.of());
   }
 
+  /** By how many patients an answer that is not refused may be off. It rests on no data. */
+  public int mostMiscounted() {
+    return threshold.hidesFew() && !kinds.isEmpty() ? Threshold.MOST_MISCOUNTED : 0;
+  }
+
   public Probes ofUnitsAlone() {
     return new Probes(List.of(), units, threshold, List.of());
   }

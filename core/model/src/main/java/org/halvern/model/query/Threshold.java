@@ -11,6 +11,9 @@ import com.google.common.hash.Hashing;
 public record Threshold(int least, int spread, long secret) {
   public static final Threshold ANYONE = new Threshold(1, 0, 0);
 
+  /** The most patients that can stay below {@link #ofKinds}. */
+  static final int MOST_MISCOUNTED = 3;
+
   public boolean hidesFew() {
     return least > 1;
   }
@@ -20,7 +23,7 @@ public record Threshold(int least, int spread, long secret) {
    * since fewer than this may be miscounted.
    */
   int ofKinds() {
-    return new Threshold(2, 2, secret).of("");
+    return new Threshold(2, MOST_MISCOUNTED - 1, secret).of("");
   }
 
   public int of(String code) {

@@ -3,8 +3,10 @@ package org.halvern.gateway.privacy;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.halvern.model.Withdrawals;
 import org.halvern.model.query.Threshold;
 import org.halvern.node.auth.Permission;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How counts are shown to one token: as a {@link Long}, exact or blurred, or as text if low. */
 public final class Disclosure {
-  public static final Disclosure EXACT = new Disclosure(null, 0);
+  public static final Disclosure EXACT = new Disclosure(null, 0, 0);
 
   /** No lower count is shown to a blurred token, nor text that fewer patients have. */
   public static final long MANY = 11;
@@ -25,8 +27,13 @@ public final class Disclosure {
 
   private static final int STEP = 5;
 
+  private static final int MOST_ERROR = 2 * NOISE + STEP / 2;
+
   /** The least multiple of the step that covers the noise and the rounding. */
   private static final int MARGIN = 15;
+
+  /** Far more than the work on one patient of ordinary size takes. */
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
   /** The bounds of an incomplete answer. Text in place of {@code certain} counts as 0. */
   public record Bounds(Object certain, long undetermined, long most) {}
@@ -34,8 +41,10 @@ public final class Disclosure {
   private final @Nullable HashFunction keyed;
 
   private final long thresholdSecret;
+  private final int miscounted;
 
-  private Disclosure(@Nullable HashFunction keyed, long thresholdSecret) {
+  private Disclosure(@Nullable HashFunction keyed, long thresholdSecret, int miscounted) {
+    this.miscounted = miscounted;
     this.thresholdSecret = thresholdSecret;
     this.keyed = keyed;
   }
@@ -47,7 +56,7 @@ public final class Disclosure {
 
   public static Disclosure blurred(byte[] key) {
     HashFunction keyed = Hashing.hmacSha256(key);
-    return new Disclosure(keyed, keyed.hashUnencodedChars("threshold").asLong());
+    return new Disclosure(keyed, keyed.hashUnencodedChars("threshold").asLong(), 0);
   }
 
   /** Gives every count new noise, or one that changed would prove that a member had withdrawn. */
@@ -57,7 +66,13 @@ public final class Disclosure {
         : new Disclosure(
             Hashing.hmacSha256(
                 keyed.hashUnencodedChars("without " + withdrawals.whoIsHidden()).asBytes()),
-            thresholdSecret);
+            thresholdSecret,
+            miscounted);
+  }
+
+  /** For counts that may be so many patients off already. The noise leaves room for that. */
+  public Disclosure allowingFor(int patients) {
+    return new Disclosure(keyed, thresholdSecret, patients);
   }
 
   public boolean blurs() {
@@ -67,6 +82,15 @@ public final class Disclosure {
   /** How many patients must have some text, or some kind of record, for it to be shown. */
   public Threshold threshold() {
     return keyed == null ? Threshold.ANYONE : new Threshold((int) MANY, 2 * NOISE, thresholdSecret);
+  }
+
+  /**
+   * A wait for no purpose, or a blurred token could time the work on one patient. It is the sum of
+   * two draws, since the sharp edges of one would show a small shift after few queries.
+   */
+  public Duration pause(RandomGenerator random) {
+    long half = LONGEST_PAUSE.toNanos() / 2;
+    return Duration.ofNanos(blurs() ? random.nextLong(half) + random.nextLong(half) : 0);
   }
 
   public Object count(Tally tally) {
@@ -108,6 +132,10 @@ public final class Disclosure {
     long ofMembers = noise(keyed.newHasher().putLong(tally.count()).putLong(tally.members()));
     long ofMeaning = noise(keyed.newHasher().putLong(tally.meaning()));
     long rounded = Math.floorDiv(tally.count() + ofMembers + ofMeaning + STEP / 2, STEP) * STEP;
+    long error = rounded - tally.count();
+    if (Math.abs(error) + miscounted > MOST_ERROR) {
+      rounded -= (long) Long.signum(error) * STEP;
+    }
     return Math.max(rounded, MANY - 1);
   }
 

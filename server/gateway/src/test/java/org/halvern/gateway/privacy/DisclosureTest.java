@@ -42,6 +42,26 @@ class DisclosureTest {
   }
 
   @Test
+  void theNoiseLeavesRoomForThoseWhoMayBeMiscounted() {
+    for (int i = 0; i < 5000; i++) {
+      long truth = 100 + i % 5;
+      assertThat((long) BLURRED.allowingFor(3).count(tally(truth + random.nextInt(-3, 4))))
+          .isBetween(truth - 12, truth + 12);
+    }
+  }
+
+  @Test
+  void afterItsPauseAQueryThatWorksTwoMillisecondsMoreIsSlowerAboutHalfOfTheTime() {
+    assertThat(
+            IntStream.range(0, 10_000)
+                .filter(
+                    _ -> BLURRED.pause(random).plusMillis(2).compareTo(BLURRED.pause(random)) > 0)
+                .count())
+        .isLessThan(5400);
+    assertThat(Disclosure.EXACT.pause(random)).isZero();
+  }
+
+  @Test
   void theKeyTheMembersAndTheMeaningEachFixTheNoise() {
     assertThat(distinct(_ -> BLURRED.count(new Tally(100, 1, 2)))).isEqualTo(1);
     assertThat(distinct(i -> BLURRED.count(new Tally(100, i, 2)))).isEqualTo(3);

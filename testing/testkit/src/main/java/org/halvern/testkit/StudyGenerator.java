@@ -179,6 +179,63 @@ public final class StudyGenerator {
         + (random.nextBoolean() ? exits(2) : "");
   }
 
+  /**
+   * Texts that must have the same members. In some, the analyzer moves a filter or splits an OR.
+   */
+  public List<String> equalQueries() {
+    String a = selector();
+    String b = selector();
+    String c = selector();
+    String filter = filter();
+    String guard = test(0);
+    String other = test(0);
+    String exits = "LASTING UNTIL %s%s".formatted(exit(0), pick("", " JOINED WITHIN " + days(0)));
+    String always = "CLIPPED FROM \"1800-01-01\"";
+    List<String> texts =
+        switch (random.nextInt(8)) {
+          case 0 ->
+              List.of(
+                  "((%s OR %s)%s) AND %s".formatted(a, b, filter, guard),
+                  "((%s%s) AND %s) OR ((%s%s) AND %s)"
+                      .formatted(a, filter, guard, b, filter, guard));
+          case 1 ->
+              List.of(
+                  "%s AND %s AND %s".formatted(a, guard, other),
+                  "(%s AND %s) AND %s".formatted(a, other, guard),
+                  "%s AND ALL OF (%s, %s)".formatted(a, guard, other));
+          case 2 ->
+              List.of(
+                  "%s THEN (%s OR %s) AND %s".formatted(c, a, b, guard),
+                  "%s THEN ((%s AND %s) OR (%s AND %s))".formatted(c, a, guard, b, guard),
+                  "(%s THEN %s AND %s) OR (%s THEN %s AND %s)".formatted(c, a, guard, c, b, guard));
+          case 3 ->
+              List.of(
+                  "%s AND ANY OF (%s, %s)".formatted(a, guard, other),
+                  "(%s AND %s) OR (%s AND %s)".formatted(a, guard, a, other));
+          case 4 ->
+              List.of(
+                  "((FIRST %s)%s) AND %s".formatted(a, filter, guard),
+                  "((FIRST (%s AND %s AT ANY TIME))%s) AND %s".formatted(a, a, filter, guard));
+          case 5 ->
+              List.of(
+                  "%s AND AT LEAST 2 CODES OF ((%s OR %s) AND %s) AT ANY TIME"
+                      .formatted(c, a, b, guard),
+                  "%s AND AT LEAST 2 CODES OF ((%s AND %s) OR (%s AND %s)) AT ANY TIME"
+                      .formatted(c, a, guard, b, guard));
+          case 6 ->
+              List.of(
+                  "%s AND DURING (%s %s)".formatted(c, a, exits),
+                  "%s AND DURING (%s %s %s)".formatted(c, a, exits, always));
+          default ->
+              List.of(
+                  "%s AND %s %s".formatted(a, guard, exits),
+                  "%s AND %s %s %s".formatted(a, guard, exits, always),
+                  "AS OF \"2500-01-01\"; %s AND %s %s".formatted(a, guard, exits));
+        };
+    String settings = pick("", "", "BY DAY; ", "AS WRITTEN; BY DAY; ", "AS WRITTEN; ");
+    return texts.stream().map(settings::concat).toList();
+  }
+
   /** One with TODAY, AS OF or both. */
   public String queryOnADay() {
     String asOf = pick("", "AS OF TODAY; ", "AS OF \"%s\"; ".formatted(date()));

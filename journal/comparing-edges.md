@@ -19,6 +19,22 @@ Where they differed, the engine's author settled it and changed the reference, s
 
 The first three came from reading the two changes. The last came from new random queries, with exits of hours and clips at times in three zones (`StudyGenerator.queryOfZonedPeriods`). The older ones had only whole days and UTC. The two then agreed on 8,000 of those.
 
+## A third reading
+
+A tester's brute force in Python had differed on 8 of 408 queries. A copy was rewritten from the contract, with joining as the closure of pairs and not as a sweep. Each kind of difference was traced on its smallest patient.
+
+| Difference | Outcome |
+| --- | --- |
+| A joined end lacks an entry's date. | [Mended](bugs/joining-loses-an-entrys-date.md). |
+| Clipped periods overlap. | [Mended](bugs/clipped-periods-overlap.md). |
+| `SAME SPAN`, or a clip, goes by one edge. | [Mended](bugs/joined-span-has-one-edge.md). |
+| An age band counts a hidden birth. | [Mended](bugs/breakdown-sees-hidden-birth.md). |
+| A period starts between the starts of two that are joined, and meets neither. | The engine joins it too, rightly: it starts inside the joined period. |
+| A date alone that was moved past 00:00 UTC is clipped to its own date. | It keeps its instant, since the clip cuts nothing. |
+| `BY DAY` changes `ITS END SINCE` a time of day. | Allowed: that time is no date alone. |
+
+The same model changed the engine, the reference and that copy, so these points await an independent judge.
+
 ## What stays uneven
 
-A date alone as a step is 00:00 UTC. So `THE NEXT` does not find a date alone on the day of a later timed entry, and an exit 36 hours after a date alone holds less than one 24 hours after it. `BY DAY` avoids both.
+A date alone as a step is 00:00 UTC. So `THE NEXT` does not find a date alone on the day of a later timed entry, and an exit 36 hours after a date alone holds less than one 24 hours after it. West of UTC, a span that ends in the evening holds the next date alone, even under a clip to its last date, which does not cut it. `BY DAY` avoids all three.

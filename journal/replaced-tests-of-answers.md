@@ -24,3 +24,7 @@ That model itself changed the data of `BlurredNotesTest`. It compares all notes 
 - **The index of tags.** Release 0.3.0 loaded 20,229 patients of OMOP over three sites. Then came 13,500 writes that retracted rows, changed their codes, dates and tags, or added rows with further values of a tag. The last 4,500 were sent to each release separately. 79 ATLAS definitions and 170 random filters ran on three snapshots. All 747 answers had the same members and index dates in both releases, or the same refusal (57). Twelve agreed with `verify`.
 - **Clean data.** Five public data sets were dealt over three sites, and each had a negation of its 100 commonest codes. GiBleed and two sets of Synthea got no note. The ten patients of FHIR got the older note on a site whose latest event is early. MIMIC got a note on a lacking code in 2 of 100 queries, and only with a `counts` token.
 - **Old snapshots.** After a silent feed was filled in, the snapshot from before lost its note. A code that was written later got a note on a snapshot that lacks it. [The manual](../docs/results.md#notes) says that these notes go by the latest totals.
+
+## Two timings
+
+`ReferenceTest.aLongWindow…` and `DenseHistoriesTest.aLargeCountOfSharedInstants…` compared a first run with a second. Once the first was quick, loading and compiling the code was most of it. Each side is now the least of three runs. The data and the factor of 3 are unchanged.

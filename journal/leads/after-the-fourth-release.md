@@ -8,7 +8,7 @@ Models that had not written the code left these. None has a test. Those marked *
 - The stops after a restore, a retirement or a lost folder were read by a second model, but not tried by it.
 - A FHIR id may pass between two ICU transfers when both change. Pruning over a million traces of removed ids is untested.
 - *Seen:* an undated FHIR death lands after a stopped order's unused refills. An active order with only a start is no span. A panel's date does not reach its `hasMember`. A DiagnosticReport repeats its result's test on a later day.
-- *Seen:* a Synthea procedure in ICD-9 gets a diagnosis code. An ATLAS concept that the vocabulary lacks is dropped, and is not listed as unmatched.
+- *Seen:* a Synthea procedure in ICD-9 gets a diagnosis code.
 - `--deal --replace` from a folder with an old `cluster.yaml` may leave an added site's share.
 - *Seen:* a whole export with one of Azure's `soft-deleted` resources stops `--replace` as a delta. MEDS takes `N/A` and `value_[1.0,2.0)` at a code's end for units, and its undated discharge leaves a stay open. `SparkLogs` ignores Databricks's list `added`.
 
@@ -29,9 +29,7 @@ Models that had not written the code left these. None has a test. Those marked *
 
 ## Answers
 
-- *Seen:* 8 of 408 random queries on dates differed from an independent brute force, mostly where the order by instant and by local date disagree. Not all were traced.
-- `verify --sites --new-since` may ask every site.
-- Not tried: the new rules on dates with a site down or on old snapshots, and a blurred token's units under `newSince`.
+- Not tried: a blurred token's units under `newSince`, and `TODAY` with `newSince` across midnight.
 
 ## The checks
 

@@ -3,11 +3,14 @@
 ## Open
 
 - **`AS WRITTEN` builds whole events** wherever it needs ends. On a busy cluster, one patient of 50,000, 100,000 and 200,000 amended rows took 2 to 3, 3 to 5 and 5 to 7 s. So it is linear, but slow. It [showed no sign of work](../bugs/dense-read-shows-no-work.md) meanwhile, which is mended.
-- **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. On a busy cluster, with one patient of 200,000 events and 60,000 codes, `AT LEAST 500 CODES OF` took under 2 s, and `5000` under 6 s. `50000` mostly ran out of its 9 s, and the site stopped at the deadline.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.
 
 ## Ruled out
 
+- **`NOT SITES OF` periods** is accepted, as it only asks whether there is one. On a cluster it gave the count of plain `NOT`, and `AT LEAST 2 SITES OF` was refused.
+- **Coverage as written counts ruled-out rows.** By reading, the definition reads them too, so they belong there.
+- **Ties and several deaths in ATLAS, and notes by the latest totals,** stay limits that the manual states. Circe has no one answer for the first two.
+- **The study forms on real stores** had no seeded test, nor had the analyzer's rewrites. `StoredStudiesTest` and `EqualQueriesTest` now try them, with tags, rows as written and rows of several codes.
 - **Old text in a third spelling**, neither NFC nor NFD. Sites now [normalize what they have stored](../bugs/padded-patient-split-at-upgrade.md). On a cluster that both releases had filled, each of four spellings found such a code, prefix, unit, tag key and value. Only `UNDER` a code that an old vocabulary spells so needs that spelling, until the upgrade has loaded the vocabulary again.
 - **A period that ends after the year 9999 counts as open.** No time or date could show its end, and no event can follow it. The manual now says so.
 - **The history checker's brute force** writes only times in UTC and already keeps an open end open, so the changed meanings do not reach it.

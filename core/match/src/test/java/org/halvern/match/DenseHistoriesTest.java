@@ -26,7 +26,6 @@ import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.testkit.CpuTime;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -257,13 +256,12 @@ class DenseHistoriesTest {
   }
 
   @Test
-  @KnownBug("the time of a large count")
   void aLargeCountOfSharedInstantsByTheirEndsCostsAboutAsMuchAsASmallOne() {
     MemoryNetwork network = withCopies(30_000, 1);
     String text = "\"A*\" AND AT LEAST %d \"A*\" ENDING WITHIN 15000 SECONDS AFTER IT ELSEWHERE";
-    assertThat(CpuTime.of(() -> network.run(text.formatted(15_002))))
+    assertThat(CpuTime.onceWarm(() -> network.run(text.formatted(15_002))))
         .as("the time of a large count")
-        .isLessThan(CpuTime.of(() -> network.run(text.formatted(2))).multipliedBy(3));
+        .isLessThan(CpuTime.onceWarm(() -> network.run(text.formatted(2))).multipliedBy(3));
   }
 
   /** Three sites take turns, and a fourth has a copy of every nth event. */

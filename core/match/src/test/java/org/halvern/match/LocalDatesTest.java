@@ -21,6 +21,7 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -171,7 +172,8 @@ class LocalDatesTest {
   void aBirthThatAsOfHidesGivesNoAgeToALaterIndex() {
     given("p PERSON:birth 2020-01-03", "p stay 2020-01-01 open");
     String text =
-        "AS OF '2020-01-02'; ('stay' CLIPPED FROM '2020-01-04') AND DURING 'stay'".replace('\'', '"');
+        "AS OF '2020-01-02'; ('stay' CLIPPED FROM '2020-01-04') AND DURING 'stay'"
+            .replace('\'', '"');
     assertMembers(text + " AND AGE >= 0");
     var plan = MemoryNetwork.plan(ParsedQuery.parse(text), false, Planner.Output.BREAKDOWN);
     assertThat(Breakdowns.found(new MemoryNetwork(events).run(plan, Set.of())))
@@ -391,6 +393,42 @@ class LocalDatesTest {
         "q dx 2020-12-31T23:00-08:00");
     for (String clip : List.of("", " CLIPPED FROM '2020-01-01' TO '2021-12-31'")) {
       assertMembers("'dx' AND DURING ('stay' LASTING UNTIL ITS END" + clip + ")", "p", "q");
+    }
+  }
+
+  @Test
+  void aPartThatEndsOnTheLastEveningAddsNoDayToAClippedPeriod() {
+    given(
+        "p stay 2021-01-01 2021-01-10",
+        "p stay 2021-01-02T12:00-08:00 2021-01-03T20:00-08:00",
+        "p dx 2021-01-04");
+    assertMembers("'dx' AND DURING ('stay' CLIPPED TO '2021-01-03')");
+  }
+
+  @Test
+  @KnownBug("the date after the clip")
+  void norDoesThatPartAlone() {
+    given("p stay 2021-01-02T12:00-08:00 2021-01-03T20:00-08:00", "p dx 2021-01-04");
+    assertThat(answer("'dx' AND DURING ('stay' CLIPPED TO '2021-01-03')"))
+        .as("the date after the clip")
+        .isEmpty();
+  }
+
+  @Test
+  void theSameSpanHoldsAllThatItsPartsDo() {
+    given(
+        "end stay 2021-01-01 2021-01-03",
+        "end stay 2021-01-02T12:00-05:00 2021-01-04T00:30-05:00",
+        "end dx 2021-01-02",
+        "end test 2021-01-03T23:00-08:00",
+        "start stay 2020-12-28T12:00+11:00 2021-01-05T12:00+11:00",
+        "start stay 2021-01-01T09:00+11:00 2021-01-03T12:00+11:00",
+        "start dx 2021-01-02",
+        "start test 2021-01-01T07:00+11:00");
+    for (String place : List.of("", "WHOLLY ")) {
+      String guard = "'test' " + place + "IN THE SAME SPAN OF ('stay' CLIPPED FROM '2021-01-01')";
+      assertMembers("'dx' AND " + guard, "end", "start");
+      assertMembers("'dx' AND AT LEAST 2 EVENTS OF " + guard.replace("test", "dx"));
     }
   }
 

@@ -2,6 +2,7 @@ package org.halvern.reference;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import org.halvern.model.Bound;
 import org.halvern.model.Event;
 import org.halvern.model.query.Conversion;
@@ -60,10 +61,9 @@ record Amount(
             .passes(value.compareTo(threshold), test.comparison(), 0);
   }
 
-  boolean hasChanged(ValueChange change, Amount other) {
-    BigDecimal v = exactIn(change.unit());
-    BigDecimal w = other.exactIn(change.unit());
-    if (v == null || w == null) {
+  boolean hasChanged(ValueChange change, BigDecimal w) {
+    BigDecimal v = exactIn(change.unit()).orElse(null);
+    if (v == null) {
       return false;
     }
     BigDecimal k = BigDecimal.valueOf(change.amount());
@@ -76,7 +76,7 @@ record Amount(
     return change.comparison().holds(order, 0);
   }
 
-  private @Nullable BigDecimal exactIn(Selector.Unit wanted) {
-    return kind == Bound.Kind.EXACT && wanted.admits(unit) ? value : null;
+  Optional<BigDecimal> exactIn(Selector.Unit wanted) {
+    return Optional.ofNullable(kind == Bound.Kind.EXACT && wanted.admits(unit) ? value : null);
   }
 }

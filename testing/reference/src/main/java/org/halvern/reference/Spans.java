@@ -1,6 +1,5 @@
 package org.halvern.reference;
 
-import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static org.halvern.model.Times.FOREVER;
 
@@ -69,15 +68,36 @@ final class Spans {
 
   /** Each span, from where those that it comes within the gap of start. */
   static List<StepMatch> united(Stream<StepMatch> spans, long gap) {
-    List<StepMatch> united = new ArrayList<>();
-    for (List<StepMatch> run :
-        runs(spans.filter(row -> row.isSpan() && !isEmpty(row.from(), row.to())), gap)) {
-      for (Moment from : starts(run.stream().map(StepMatch::from).toList())) {
-        run.forEach(row -> united.add(StepMatch.period(from, row.to())));
-      }
-    }
-    united.sort(comparing(StepMatch::from, Moment.ORDER));
-    return united;
+    return runsOfSpans(spans, gap).stream()
+        .flatMap(run -> fromEachStart(run, run.stream().map(StepMatch::to).toList()))
+        .toList();
+  }
+
+  /** For each set of spans that are one, a few spans that together hold what it does. */
+  static List<List<StepMatch>> wholes(Stream<StepMatch> spans) {
+    return runsOfSpans(spans, 0).stream()
+        .map(run -> fromEachStart(run, furthest(run.stream().map(StepMatch::to).toList())).toList())
+        .toList();
+  }
+
+  private static List<Moment> furthest(List<Moment> ends) {
+    List<Moment> timed = ends.stream().filter(end -> !end.isDateEnd()).toList();
+    return Stream.of(
+            timed.stream().max(Moment.ORDER),
+            timed.stream().max(comparingLong(Moment::clock)),
+            Moment.extreme(ends.stream().filter(Moment::isDateEnd).toList(), end -> end, true))
+        .flatMap(Optional::stream)
+        .distinct()
+        .toList();
+  }
+
+  private static List<List<StepMatch>> runsOfSpans(Stream<StepMatch> rows, long gap) {
+    return runs(rows.filter(row -> row.isSpan() && !isEmpty(row.from(), row.to())), gap);
+  }
+
+  private static Stream<StepMatch> fromEachStart(List<StepMatch> run, List<Moment> ends) {
+    return starts(run.stream().map(StepMatch::from).toList()).stream()
+        .flatMap(from -> ends.stream().map(to -> StepMatch.period(from, to)));
   }
 
   /** The earliest of those that were clipped to a date, and of the others. */
@@ -98,7 +118,10 @@ final class Spans {
 
   /** In the order of their starts, a span takes along all up to the last one that it reaches. */
   private static List<List<StepMatch>> runs(Stream<StepMatch> spans, long gap) {
-    List<StepMatch> all = spans.sorted(comparingLong(Spans::begunBy).thenComparing(StepMatch::from, Moment.ORDER)).toList();
+    List<StepMatch> all =
+        spans
+            .sorted(comparingLong(Spans::begunBy).thenComparing(StepMatch::from, Moment.ORDER))
+            .toList();
     boolean hasFirstDates = all.stream().anyMatch(row -> row.from().kind() == Kind.FIRST_DATE);
     List<List<StepMatch>> runs = new ArrayList<>();
     for (int first = 0, last = 0; first < all.size(); first = ++last) {
@@ -120,7 +143,9 @@ final class Spans {
     return runs;
   }
 
-  /** A span that is clipped to a date has begun by its end, if that is before the date's 00:00 UTC. */
+  /**
+   * A span that is clipped to a date has begun by its end, if that is before the date's 00:00 UTC.
+   */
   private static long begunBy(StepMatch span) {
     return span.from().kind() == Kind.FIRST_DATE && !span.to().isDateEnd()
         ? Math.min(span.start(), span.to().time())

@@ -13,14 +13,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
-import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 
@@ -31,8 +29,8 @@ final class Steps {
   private final BiFunction<Pattern, Guard.Tally, Stream<StepMatch>> completions;
   private final IdentityHashMap<Pattern, List<StepMatch>> matches = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<StepMatch>> storedRows = new IdentityHashMap<>();
-  private final IdentityHashMap<Pattern, List<StepMatch>> united = new IdentityHashMap<>();
-  private final IdentityHashMap<Selector, Pattern> terms = new IdentityHashMap<>();
+  private final IdentityHashMap<Pattern, List<List<StepMatch>>> united = new IdentityHashMap<>();
+  private final Neighbours neighbours = new Neighbours(this);
 
   /**
    * @param entries the first steps of a pattern's matches
@@ -104,8 +102,10 @@ final class Steps {
     return switch (spans) {
       case Pattern.Periods periods -> {
         List<StepMatch> parts = unjoined(periods).toList();
+        Moment last = Moment.utc(periods.clipDates().max());
+        Stream<StepMatch> ended = parts.stream().filter(part -> part.to().isAtOrBefore(last));
         yield periods.isClipped()
-            ? clipped(Stream.concat(parts.stream(), Spans.joined(parts.stream(), periods.gap())), periods)
+            ? clipped(Stream.concat(ended, Spans.joined(parts.stream(), periods.gap())), periods)
             : Spans.united(parts.stream(), periods.gap()).stream();
       }
       case Pattern.Alternatives(List<Pattern> branches) -> branches.stream().flatMap(this::spans);
@@ -165,12 +165,25 @@ final class Steps {
   }
 
   private Stream<StepMatch> holding(Pattern spans, Moment from, Moment to) {
-    List<StepMatch> all = united.get(spans);
+    return wholes(spans).stream()
+        .flatMap(List::stream)
+        .filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
+  }
+
+  /** The parts of the span that holds the moment, if one does. */
+  List<StepMatch> spanAround(Pattern spans, Moment moment) {
+    return holding(spans, moment)
+        .flatMap(part -> wholes(spans).stream().filter(whole -> whole.contains(part)).findFirst())
+        .orElse(List.of());
+  }
+
+  private List<List<StepMatch>> wholes(Pattern spans) {
+    List<List<StepMatch>> all = united.get(spans);
     if (all == null) {
-      all = Spans.united(spans(spans), 0);
+      all = Spans.wholes(spans(spans));
       united.put(spans, all);
     }
-    return all.stream().filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
+    return all;
   }
 
   List<StepMatch> passing(List<StepMatch> rows, List<Guard> guards) {
@@ -203,9 +216,9 @@ final class Steps {
       case Guard.Between _, Guard.Intervening _ -> true;
       case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
           count.admits(timeline.instants(term).count(time + offsets.min(), time + offsets.max()));
-      case Guard.Changed changed -> hasChanged(changed, row);
+      case Guard.Changed changed -> neighbours.hasChanged(changed, row);
       case Guard.Age age -> timeline.hasAge(age, row.from());
-      case Guard.Counted counted -> counted.count().admits(count(counted, row));
+      case Guard.Counted counted -> counted.count().admits(neighbours.count(counted, row));
       case Guard.During(Pattern spans, Anchor from, Range offsets) ->
           holding(spans, row.at(from).plus(offsets.min()), row.at(from).plus(offsets.max()))
               .findAny()
@@ -219,23 +232,6 @@ final class Steps {
     };
   }
 
-  /** The term's rows are in order. A scan for each step would take hours for a chronic patient. */
-  private boolean hasChanged(Guard.Changed guard, StepMatch step) {
-    Pattern term = terms.computeIfAbsent(guard.term(), Pattern.Each::new);
-    Guard.Where where = guard.sameVisit() ? Guard.Where.SAME_VISIT : Guard.Where.SAME_SITE;
-    return after(step.start() + guard.offsets().min() - 1, rows(term, Guard.Tally.INSTANTS))
-        .stream()
-        .takeWhile(row -> row.start() <= step.start() + guard.offsets().max())
-        .filter(row -> lies(row, where, step))
-        .flatMap(row -> row.amounts().stream())
-        .anyMatch(
-            other ->
-                step.amounts()
-                    .getFirst()
-                    .before(guard.laterConversions())
-                    .hasChanged(guard.change(), other));
-  }
-
   /** Of rows in order, those that start after the time. */
   static List<StepMatch> after(long time, List<StepMatch> rows) {
     List<Long> starts = Lists.transform(rows, StepMatch::start);
@@ -243,87 +239,7 @@ final class Steps {
     return rows.subList(first, rows.size());
   }
 
-  /**
-   * The term's rows, without some that no window can hold. They are in order of time, which is all
-   * that a window on their starts compares, unless it is measured from a date end.
-   */
-  private List<StepMatch> near(Guard.Counted guard, StepMatch step) {
-    List<StepMatch> rows = rows(guard.term(), guard.tally());
-    for (Guard.Window window : guard.windows()) {
-      Moment from = step.at(window.from());
-      if (window.edge() == Anchor.START && !from.isDateEnd()) {
-        Range offsets = window.offsets();
-        if (offsets.min() > -FOREVER) {
-          rows = after(from.plus(offsets.min()).time() - 1, rows);
-        }
-        if (offsets.max() < FOREVER) {
-          rows = rows.subList(0, rows.size() - after(from.plus(offsets.max()).time(), rows).size());
-        }
-      }
-    }
-    return rows;
-  }
-
-  /** It stops at one past the guard's limit, since more change no verdict. */
-  private long count(Guard.Counted guard, StepMatch step) {
-    Stream<StepMatch> found = near(guard, step).stream();
-    for (Guard.Window window : guard.windows()) {
-      found =
-          found.filter(
-              row ->
-                  lies(
-                      row.at(window.edge()),
-                      step.at(window.from()),
-                      window.offsets(),
-                      window.strict()));
-    }
-    found = found.filter(row -> lies(row, guard.where(), step));
-    for (Guard.Clip clip : guard.clips()) {
-      StepMatch span = holding(clip.spans(), step.from()).orElse(null);
-      found =
-          found.filter(
-              row ->
-                  span != null
-                      && span.from().startsBy(row.from())
-                      && row.from().isAtOrBefore(span.to())
-                      && (!clip.wholly() || row.to().isAtOrBefore(span.to())));
-    }
-    Stream<?> counted =
-        switch (guard.tally()) {
-          case EVENTS -> found;
-          case INSTANTS -> found.map(StepMatch::start).distinct();
-          case CODES -> found.map(firstOfRow(guard.term())).map(StepMatch::code).distinct();
-          case CONCEPTS -> found.map(firstOfRow(guard.term())).map(StepMatch::concept).distinct();
-          case DATES -> found.map(StepMatch::date).distinct();
-          case SITES -> found.map(StepMatch::site).distinct();
-        };
-    return counted.limit(guard.count().limit() + 1L).count();
-  }
-
-  /** A stored row counts by the first of its codes that any branch of the term selects. */
-  private UnaryOperator<StepMatch> firstOfRow(Pattern term) {
-    List<Selector> heads = Patterns.heads(term).toList();
-    return row ->
-        heads.stream()
-            .map(head -> rows(terms.computeIfAbsent(head, Pattern.Each::new), Guard.Tally.CODES))
-            .flatMap(
-                all ->
-                    after(row.start() - 1, all).stream()
-                        .takeWhile(other -> other.start() == row.start()))
-            .reduce(row, (first, other) -> other.comesInItsRowBefore(first) ? other : first);
-  }
-
-  private static boolean lies(StepMatch row, Guard.Where where, StepMatch step) {
-    boolean sameSite = row.site().equals(step.site());
-    return switch (where) {
-      case ANYWHERE -> true;
-      case SAME_VISIT -> sameSite && !row.visit().isEmpty() && row.visit().equals(step.visit());
-      case SAME_SITE -> sameSite;
-      case ELSEWHERE -> !sameSite;
-    };
-  }
-
-  private static boolean lies(Moment moment, Moment from, Range offsets, boolean strict) {
+  static boolean lies(Moment moment, Moment from, Range offsets, boolean strict) {
     if (strict && moment.equals(Moment.OPEN) && from.equals(Moment.OPEN)) {
       return false;
     }

@@ -113,13 +113,22 @@ class ReferenceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ITS VALUE > 2 TIMES", "AT LEAST 51 CODES OF"})
-  @KnownBug("the time of a long window")
   void aLongWindowThatFindsNothingCostsAboutAsMuchAsAShortOne(String guard) {
-    List<Event> events = densePatient().subList(0, 6_000);
-    String text = "\"*\" AND " + guard + " \"*\" WITHIN %d HOURS BEFORE IT AT THE SAME SITE";
-    assertThat(CpuTime.of(() -> index(text.formatted(6_000), events)))
+    assertCostsAlike(
+        "\"*\" AND " + guard + " \"*\" WITHIN %d HOURS BEFORE IT AT THE SAME SITE", 6_000);
+  }
+
+  @Test
+  @KnownBug("the time of a long window")
+  void soDoesOneFromTheStepsEnd() {
+    assertCostsAlike("\"*\" AND AT LEAST 51 CODES OF \"*\" WITHIN %d HOURS BEFORE ITS END", 2_000);
+  }
+
+  private static void assertCostsAlike(String text, int hours) {
+    List<Event> events = densePatient().subList(0, hours);
+    assertThat(CpuTime.onceWarm(() -> index(text.formatted(6_000), events)))
         .as("the time of a long window")
-        .isLessThan(CpuTime.of(() -> index(text.formatted(1), events)).multipliedBy(3));
+        .isLessThan(CpuTime.onceWarm(() -> index(text.formatted(1), events)).multipliedBy(3));
   }
 
   private static List<Event> densePatient() {

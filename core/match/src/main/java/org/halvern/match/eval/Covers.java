@@ -1,6 +1,10 @@
 package org.halvern.match.eval;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
 
@@ -19,12 +23,19 @@ final class Covers {
   }
 
   static Column of(Rows rows, Rows spans, Column at, Op.Cover cover, Scratch scratch) {
+    if (spans.datings == null && cover.reach() == Op.Reach.OTHER_KIND) {
+      return byInstants(rows, Rows.NONE, at, cover, scratch);
+    }
     if (spans.datings == null && at.datings() == null) {
       return byInstants(rows, spans, at, cover, scratch);
     }
     var covers = new Covers(spans, at, rows.size, scratch);
     long[] timed = covers.holding(false);
     long[] dated = covers.holding(true);
+    if (cover.reach() != null && spans.datings != null) {
+      return covers.reaches(
+          rows, cover, row -> covers.endingLast((int) timed[row], (int) dated[row]));
+    }
     long[] edges = scratch.longs(rows.size);
     long[] datings = spans.datings == null ? null : scratch.longs(rows.size);
     for (int row = 0; row < rows.size; row++) {
@@ -38,6 +49,56 @@ final class Covers {
       }
     }
     return new Column(edges, 0, false, datings);
+  }
+
+  /**
+   * The edges that {@link Op.Reach} names. Of two timed ends, each can be the later by one measure.
+   */
+  private Column reaches(Rows rows, Op.Cover cover, IntUnaryOperator holder) {
+    long[] own = cover.end() ? spans.endsOrStarts() : spans.starts;
+    long[] united = requireNonNull(spans.keys);
+    IntUnaryOperator kind =
+        span ->
+            (cover.end()
+                    ? Datings.isDateEnd(spans.endDating(span))
+                    : Datings.isFirstDate(spans.startDating(span)))
+                ? 1
+                : 0;
+    // By kind, and then by key. The starts of one kind and key are all the same.
+    long[][] instants = {none(), none()};
+    long[][] clocks = {none(), none()};
+    for (int span = 0; span < spans.size; span++) {
+      int of = kind.applyAsInt(span);
+      int key = (int) united[span];
+      long clock = cover.end() ? Datings.clock(own[span], spans.endDating(span)) : own[span];
+      instants[of][key] = Math.max(instants[of][key], own[span]);
+      clocks[of][key] = Math.max(clocks[of][key], clock);
+    }
+    long[] edges = scratch.longs(size);
+    long[] datings = scratch.longs(size);
+    for (int row = 0; row < size; row++) {
+      edges[row] = Keys.origin(rows.starts[row]) + cover.orElse();
+      datings[row] = 0;
+      int span = holder.applyAsInt(row);
+      if (span < 0) {
+        continue;
+      }
+      int of = kind.applyAsInt(span) ^ (cover.reach() == Op.Reach.OTHER_KIND ? 1 : 0);
+      int key = (int) united[span];
+      if (instants[of][key] != -Keys.SENTINEL) {
+        edges[row] = of == 1 ? clocks[of][key] : instants[of][key];
+        datings[row] =
+            of == 1 ? Datings.BY_CLOCK : Datings.of(Datings.TIMED, edges[row], clocks[of][key]);
+      }
+    }
+    List.of(clocks[1], clocks[0], instants[1], instants[0]).forEach(scratch::release);
+    return new Column(edges, 0, false, datings);
+  }
+
+  private long[] none() {
+    long[] none = scratch.longs(spans.size);
+    Arrays.fill(none, 0, spans.size, -Keys.SENTINEL);
+    return none;
   }
 
   /** With no local dates there is one order, and one sweep. */

@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.halvern.match.plan.Op;
 import org.halvern.model.query.Guard;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Works out in one sweep an {@link Op.NarrowCount} of distinct keys whose window {@link
- * SiteCounts#slides slides}. Searching would take up to the wanted count for every step. An
- * <em>origin</em> is the site or visit that the guard compares.
+ * Works out an {@link Op.NarrowCount} of distinct keys from the rows that enter and leave a {@link
+ * SlidingBox}. Searching would take up to the wanted count for every step. An <em>origin</em> is
+ * the site or visit that the guard compares.
  */
 final class KeyCounts {
   /** In the arrays and the maps, if no two rows have a key or an origin in common. */
@@ -56,23 +57,27 @@ final class KeyCounts {
     return numbers;
   }
 
-  /** 1 for each row that passes, and 0 for the others. */
-  long[] test(Rows rows, List<Column> limits, int atLeast, Scratch scratch) {
+  /** 1 for each row that passes, and 0 for the others; or null if the box jumps about too much. */
+  long @Nullable [] test(Op.NarrowCount test, Rows rows, List<Column> limits, Scratch scratch) {
     long[] passes = scratch.longs(rows.size);
-    for (int row = 0, from = 0, to = 0; row < rows.size; row++) {
-      for (; to < among.size && among.starts[to] <= limits.getLast().get(row); to++) {
-        if (rowsOfPair[pairs[to]]++ == 0) {
-          addPair(to, 1);
-        }
-      }
-      for (; from < to && among.starts[from] < limits.getFirst().get(row); from++) {
-        if (--rowsOfPair[pairs[from]] == 0) {
-          addPair(from, -1);
-        }
-      }
-      passes[row] = seenFrom(RowOrigins.comparedBy(where, rows, row)) >= atLeast ? 1 : 0;
+    boolean isDone =
+        new SlidingBox(among, test.limits(), limits, this::addRow, scratch)
+            .visit(
+                rows,
+                test.atLeast(),
+                row ->
+                    passes[row] =
+                        seenFrom(RowOrigins.comparedBy(where, rows, row)) >= test.atLeast()
+                            ? 1
+                            : 0);
+    return isDone ? passes : null;
+  }
+
+  private void addRow(int row, int sign) {
+    rowsOfPair[pairs[row]] += sign;
+    if (rowsOfPair[pairs[row]] == (sign > 0 ? 1 : 0)) {
+      addPair(row, sign);
     }
-    return passes;
   }
 
   private int seenFrom(long origin) {

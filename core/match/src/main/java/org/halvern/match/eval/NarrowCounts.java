@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.halvern.match.plan.Leaf;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Cancellation;
@@ -24,6 +26,9 @@ final class NarrowCounts {
   /** Its place in the order and in a sort, and a group of its own at worst. */
   private static final int LONGS_PER_ROW = 8;
 
+  /** A tree counts up to so many for each step more quickly than a box slides. */
+  private static final int FEW_KEYS = 16;
+
   private static final int DATE_END = 1;
   private static final int FIRST_DATE = 2;
 
@@ -38,6 +43,9 @@ final class NarrowCounts {
 
   /** The other rows are grouped apart from these, and are counted without a look at their keys. */
   private final BitSet sharesKey = new BitSet();
+
+  /** By limit; null where no step has one. */
+  private final List<@Nullable Column> orTimes = new ArrayList<>();
 
   private boolean hasClocks;
 
@@ -54,18 +62,28 @@ final class NarrowCounts {
   /** 1 for each row that passes, and 0 for the others. */
   long[] test(Rows rows, IntFunction<Column> times) {
     List<Column> limits = test.limits().stream().map(limit -> times.apply(limit.time())).toList();
-    if (SiteCounts.suits(test, among, limits)) {
+    test.limits().forEach(limit -> orTimes.add(orTimesOf(limit, rows, times)));
+    boolean isOneBox = orTimes.stream().allMatch(Objects::isNull);
+    if (isOneBox && SiteCounts.suits(test, among, limits)) {
       return SiteCounts.test(test, rows, among, limits, scratch);
     }
-    hasClocks = among.datings != null || limits.stream().anyMatch(each -> each.datings() != null);
+    hasClocks =
+        !isOneBox
+            || among.datings != null
+            || limits.stream().anyMatch(each -> each.datings() != null);
     long[] keys = keys();
     long[] scanned = hasClocks ? null : WindowScan.test(test, rows, among, limits, keys, scratch);
     if (scanned != null) {
       return scanned;
     }
-    if (keys != null && SiteCounts.slides(test, among, limits)) {
-      return new KeyCounts(among, keys, test.where(), scratch)
-          .test(rows, limits, test.atLeast(), scratch);
+    if (isOneBox
+        && keys != null
+        && (test.atLeast() > FEW_KEYS || SiteCounts.slides(test, among, limits))) {
+      long[] slid =
+          new KeyCounts(among, keys, test.where(), scratch).test(test, rows, limits, scratch);
+      if (slid != null) {
+        return slid;
+      }
     }
     addDimensions(false);
     addDimensions(true);
@@ -101,8 +119,8 @@ final class NarrowCounts {
         Group group = groups.get(at);
         if (test.where() != Guard.Where.ELSEWHERE
             || origin(among, group.member) != origin(rows, row)) {
-          fill(box, limits, row, kinds(group.member));
-          tree.count(group.root, box);
+          Arrays.setAll(box, side -> side % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+          count(tree, group, box, limits, 0, row);
         }
       }
       passes[row] = tree.hasEnough() ? 1 : 0;
@@ -178,24 +196,51 @@ final class NarrowCounts {
     }
   }
 
-  private void fill(long[] box, List<Column> times, int row, int kinds) {
-    Arrays.setAll(box, at -> at % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
-    for (int i = 0; i < times.size(); i++) {
+  private static @Nullable Column orTimesOf(Op.Limit limit, Rows rows, IntFunction<Column> times) {
+    Column column = limit.orTime() == null ? null : times.apply(limit.orTime());
+    return column != null && IntStream.range(0, rows.size).anyMatch(row -> isFound(column, row))
+        ? column
+        : null;
+  }
+
+  private static boolean isFound(Column times, int row) {
+    return Math.abs(Keys.time(times.get(row))) < Keys.NEVER;
+  }
+
+  /** Narrows the box by the limits from the first on. One with two times splits it in two. */
+  private void count(
+      RowTree tree, Group group, long[] box, List<Column> times, int first, int row) {
+    int kinds = kinds(group.member);
+    for (int i = first; i < times.size(); i++) {
       Op.Limit limit = test.limits().get(i);
-      long time = times.get(i).get(row);
-      long dating = times.get(i).dating(row);
-      int low = 2 * dimensions[limit.ofEnd() ? 1 : 0];
-      if (!limit.ofEnd() && (kinds & FIRST_DATE) != 0) {
-        time = Datings.local(time, dating);
-      } else if (Datings.isDateEnd(dating) || (limit.ofEnd() && (kinds & DATE_END) != 0)) {
-        time = Datings.clock(time, dating);
-        low += 2;
+      Column other = orTimes.get(i);
+      if (other != null && isFound(other, row)) {
+        long[] beyond = box.clone();
+        narrow(beyond, limit, /* within= */ false, times.get(i), row, kinds);
+        narrow(beyond, limit, /* within= */ true, other, row, kinds);
+        count(tree, group, beyond, times, i + 1, row);
       }
-      if (limit.high()) {
-        box[low + 1] = Math.min(box[low + 1], time);
-      } else {
-        box[low] = Math.max(box[low], time);
-      }
+      narrow(box, limit, /* within= */ true, times.get(i), row, kinds);
+    }
+    tree.count(group.root, box);
+  }
+
+  private void narrow(
+      long[] box, Op.Limit limit, boolean within, Column times, int row, int kinds) {
+    long time = times.get(row);
+    long dating = times.dating(row);
+    int low = 2 * dimensions[limit.ofEnd() ? 1 : 0];
+    if (!limit.ofEnd() && (kinds & FIRST_DATE) != 0) {
+      time = Datings.local(time, dating);
+    } else if (Datings.isDateEnd(dating) || (limit.ofEnd() && (kinds & DATE_END) != 0)) {
+      time = Datings.clock(time, dating);
+      low += 2;
+    }
+    int past = within ? 0 : 1;
+    if (limit.high() == within) {
+      box[low + 1] = Math.min(box[low + 1], time - past);
+    } else {
+      box[low] = Math.max(box[low], time + past);
     }
   }
 

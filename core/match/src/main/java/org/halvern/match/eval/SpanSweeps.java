@@ -1,10 +1,10 @@
 package org.halvern.match.eval;
 
 import com.carrotsearch.hppc.sorting.IndirectSort;
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
 
@@ -147,7 +147,7 @@ public final class SpanSweeps {
       long start, long ofStart, Rows rows, int from, int to, RowsBuilder united) {
     for (int row = from; start != Keys.SENTINEL && row < to; row++) {
       united.add(
-          start, rows.endsOrStarts()[row], 0, 0, Datings.ofRow(ofStart, rows.endDating(row)));
+          start, rows.endsOrStarts()[row], from, 0, Datings.ofRow(ofStart, rows.endDating(row)));
     }
   }
 

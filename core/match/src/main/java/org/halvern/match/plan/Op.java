@@ -6,6 +6,7 @@ import org.halvern.model.Keys;
 import org.halvern.model.query.AddedIn;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operator of a {@link Program}. Its operands are the numbers of earlier operators. Each works
@@ -45,7 +46,8 @@ public sealed interface Op {
   /**
    * Each span, now from the start of all that it is joined with. They keep their own ends, since of
    * a date alone and a time on that date, each may hold what the other does not. For the same
-   * reason a span is there twice if only some of those starts were clipped to a date.
+   * reason a span is there twice if only some of those starts were clipped to a date. Dated spans
+   * that are one have one key.
    *
    * @param gap as in a {@link Join}
    * @param hasDateEnds whether an end may be a date alone
@@ -144,8 +146,20 @@ public sealed interface Op {
   /** The least end of the rows that start from low to high, or the greatest, or minus NEVER. */
   record FindEnd(int among, int low, int high, boolean greatest) implements Time {}
 
-  /** The start or end of the {@link United} span that holds {@code at}, if one does. */
-  record Cover(int joined, int at, boolean end, long orElse) implements Time {}
+  /**
+   * The start or end of the {@link United} span that holds {@code at}, if one does.
+   *
+   * @param reach null for the edge of the part that ends last
+   */
+  record Cover(int joined, int at, boolean end, long orElse, @AddedIn(8) @Nullable Reach reach)
+      implements Time {}
+
+  /** A united span can have an edge that is a time, and another that is a date alone. */
+  enum Reach {
+    /** The furthest edge of the kind that the part which ends last has. */
+    SAME_KIND,
+    OTHER_KIND
+  }
 
   /**
    * When someone born at a time of the clock that {@code turns} needs becomes so many years old.
@@ -166,8 +180,20 @@ public sealed interface Op {
   record NarrowCount(int among, List<Limit> limits, int atLeast, Guard.Where where, Leaf.Key key)
       implements Test {}
 
-  /** The least or the greatest start or end of the rows that count. */
-  record Limit(int time, boolean ofEnd, boolean high) {}
+  /**
+   * The least or the greatest start or end of the rows that count.
+   *
+   * @param orTime a row may be within this instead
+   */
+  record Limit(int time, boolean ofEnd, boolean high, @AddedIn(8) @Nullable Integer orTime) {
+    public static Limit of(int time, boolean ofEnd, boolean high) {
+      return new Limit(time, ofEnd, high, null);
+    }
+
+    Stream<Integer> times() {
+      return Stream.concat(Stream.of(time), Stream.ofNullable(orTime));
+    }
+  }
 
   record Not(int test) implements Test {}
 
@@ -199,7 +225,7 @@ public sealed interface Op {
       case InOrder order -> List.of(order.earlier(), order.later());
       case Count count -> List.of(count.among(), count.low(), count.high());
       case NarrowCount count ->
-          Stream.concat(Stream.of(count.among()), count.limits().stream().map(Limit::time))
+          Stream.concat(Stream.of(count.among()), count.limits().stream().flatMap(Limit::times))
               .toList();
       case Not not -> List.of(not.test());
       case Some some -> some.tests();

@@ -93,7 +93,7 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
           case Exit.Next(Pattern term) ->
               ops.add(new Op.Find(steps.rows(term, Need.NOTHING.datedIf(dated)), ops.start(), 1));
           case Exit.SpanEnd(Pattern spans) ->
-              ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER));
+              ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER, null));
         });
   }
 

@@ -107,7 +107,12 @@ final class Polarity {
           rows(count.among(), direction, 0) | window(count.low(), count.high(), direction);
       case Op.NarrowCount narrow ->
           narrow.limits().stream()
-              .mapToInt(limit -> visit(limit.time(), limit.high() ? direction : flip(direction), 0))
+              .flatMapToInt(
+                  limit ->
+                      limit
+                          .times()
+                          .mapToInt(
+                              time -> visit(time, limit.high() ? direction : flip(direction), 0)))
               .reduce(rows(narrow.among(), direction, either), (a, b) -> a | b);
       case Op.Not not -> visit(not.test(), flip(direction), 0);
     };

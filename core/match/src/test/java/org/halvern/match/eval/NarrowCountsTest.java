@@ -1,5 +1,6 @@
 package org.halvern.match.eval;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import org.halvern.match.plan.Leaf;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
+import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
 import org.junit.jupiter.api.Test;
 
@@ -39,19 +41,92 @@ class NarrowCountsTest {
         var test =
             new Op.NarrowCount(
                 0,
-                List.of(new Op.Limit(0, false, false), new Op.Limit(1, false, true)),
+                List.of(Op.Limit.of(0, false, false), Op.Limit.of(1, false, true)),
                 random.nextInt(1, 5),
                 List.of(Guard.Where.values()).get(seed % Guard.Where.values().length),
                 Leaf.Key.CODE);
         long[] keys = among.keys == null || random.nextBoolean() ? among.starts : among.keys;
         long[] slid =
-            new KeyCounts(among, keys, test.where(), scratch)
-                .test(steps, window, test.atLeast(), scratch);
+            requireNonNull(
+                new KeyCounts(among, keys, test.where(), scratch)
+                    .test(test, steps, window, scratch));
         assertThat(WindowScan.test(test, steps, among, window, keys, scratch))
             .as("seed %s", seed)
             .startsWith(Arrays.copyOf(slid, steps.size));
       }
     }
+  }
+
+  @Test
+  void aSlidingBoxHoldsTheRowsWithinItsLimitsByAnyDatings() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      try (Scratch scratch = Scratch.borrow()) {
+        Rows among = dated(random, scratch);
+        Rows steps = dated(random, scratch);
+        List<Op.Limit> limits = new ArrayList<>();
+        List<Column> times = new ArrayList<>();
+        for (int left = random.nextInt(5); left > 0; left--) {
+          limits.add(Op.Limit.of(times.size(), random.nextBoolean(), random.nextBoolean()));
+          boolean fromEnd = random.nextBoolean();
+          long[] datings = new long[steps.size];
+          Arrays.setAll(datings, row -> fromEnd ? steps.endDating(row) : steps.startDating(row));
+          times.add(
+              new Column(
+                  fromEnd ? steps.endsOrStarts() : steps.starts,
+                  random.nextInt(-30, 30),
+                  false,
+                  datings));
+        }
+        int[] inBox = new int[among.size];
+        var box = new SlidingBox(among, limits, times, (row, sign) -> inBox[row] += sign, scratch);
+        boolean isDone =
+            box.visit(
+                steps,
+                among.size,
+                step ->
+                    assertThat(inBox)
+                        .isEqualTo(
+                            IntStream.range(0, among.size)
+                                .map(
+                                    row -> isWithin(among, row, limits, times, steps, step) ? 1 : 0)
+                                .toArray()));
+        assertThat(isDone).isTrue();
+      }
+    }
+  }
+
+  private static boolean isWithin(
+      Rows among, int row, List<Op.Limit> limits, List<Column> times, Rows steps, int step) {
+    boolean isWithin = Keys.lane(among.starts[row]) == Keys.lane(steps.starts[step]);
+    for (Op.Limit limit : limits) {
+      long edge = limit.ofEnd() ? among.endsOrStarts()[row] : among.starts[row];
+      long dating = limit.ofEnd() ? among.endDating(row) : among.startDating(row);
+      Column time = times.get(limit.time());
+      isWithin &=
+          limit.high()
+              ? Datings.inOrder(edge, dating, time.get(step), time.dating(step))
+              : Datings.inOrder(time.get(step), time.dating(step), edge, dating);
+    }
+    return isWithin;
+  }
+
+  /** Their clocks lie a few seconds from their instants, so that the two orders differ. */
+  private static Rows dated(Random random, Scratch scratch) {
+    var builder = new RowsBuilder(scratch);
+    for (Row row : rows(random, 60)) {
+      long ofEnd =
+          random.nextBoolean()
+              ? Datings.of(Datings.TIMED, 0, random.nextInt(-9, 9))
+              : Datings.of(Datings.DATE_END, Times.SECONDS_PER_DAY, random.nextInt(-9, 9));
+      builder.add(
+          Keys.of(row.lane, row.start),
+          Keys.of(row.lane, row.end),
+          0,
+          0,
+          Datings.ofRow(Datings.of(Datings.TIMED, 0, random.nextInt(-9, 9)), ofEnd));
+    }
+    return builder.build();
   }
 
   private static List<Row> atThreeSites(List<Row> rows) {
@@ -77,7 +152,7 @@ class NarrowCountsTest {
       List<Column> times = new ArrayList<>();
       for (int left = random.nextInt(5); left > 0; left--) {
         boolean high = random.nextBoolean();
-        limits.add(new Op.Limit(times.size(), random.nextBoolean(), high));
+        limits.add(Op.Limit.of(times.size(), random.nextBoolean(), high));
         long offset = (high ? 1L : -1L) * random.nextInt(-5, 60);
         times.add(
             new Column(random.nextBoolean() ? steps.starts : steps.endsOrStarts(), offset, false));

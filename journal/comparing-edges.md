@@ -31,6 +31,7 @@ A tester's brute force in Python had differed on 8 of 408 queries. A copy was re
 | An age band counts a hidden birth. | [Mended](bugs/breakdown-sees-hidden-birth.md). |
 | A period starts between the starts of two that are joined, and meets neither. | The engine joins it too, rightly: it starts inside the joined period. |
 | A date alone that was moved past 00:00 UTC is clipped to its own date. | It keeps its instant, since the clip cuts nothing. |
+| `THE NEXT` is a moved date before the entry's own. | It stays an instant, as was settled above. |
 | `BY DAY` changes `ITS END SINCE` a time of day. | Allowed: that time is no date alone. |
 
 The same model changed the engine, the reference and that copy, so these points await an independent judge.

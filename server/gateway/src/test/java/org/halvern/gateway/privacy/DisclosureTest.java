@@ -44,7 +44,7 @@ class DisclosureTest {
   @Test
   void theNoiseLeavesRoomForThoseWhoMayBeMiscounted() {
     for (int i = 0; i < 5000; i++) {
-      long truth = 100 + i % 5;
+      long truth = 100L + i % 5;
       assertThat((long) BLURRED.allowingFor(3).count(tally(truth + random.nextInt(-3, 4))))
           .isBetween(truth - 12, truth + 12);
     }

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import org.halvern.cli.Run;
 import org.halvern.client.Correction;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -368,7 +367,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("results of the record that was merged away")
   void aCorrectionFromBeforeAMergeDoesNotUndoIt() throws IOException {
     load(fhir(Fhir.patient(who, 1, ""), Fhir.potassium(who, 1, who, 41))).succeeded();
     Event wrong = only(POTASSIUM);
@@ -378,7 +376,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the id of the death")
   void anIdDoesNotPassToAnotherEventAcrossAnUnload() throws IOException {
     load(fhir(Fhir.patient(who, 1, ""))).succeeded();
     Event birth = only("PERSON:birth");
@@ -388,7 +385,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the retracted result")
   void aRetractedRowOfAnEventFileDoesNotReturnWithAnotherIdOfItsOwn() throws IOException {
     String header = "id,patient,code,time,value";
     String row = "," + who + "," + POTASSIUM + ",2024-01-05,41";
@@ -399,7 +395,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the status of the corrected stay")
   void aCorrectedEventGetsItsSourcesLaterTags() throws IOException {
     load(openStay()).succeeded();
     correctValue(only("ADT:stay"), 1);
@@ -411,7 +406,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the amended value")
   void aCorrectedUnitDoesNotHideAnAmendedValue() throws IOException {
     load(resultInVisit(1, "e1", 41)).succeeded();
     Event old = only(POTASSIUM);
@@ -422,7 +416,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the end of the corrected stay")
   void aCorrectionFromBeforeAStayEndedDoesNotOpenIt() throws IOException {
     load(openStay()).succeeded();
     Event open = only("ADT:stay");
@@ -432,6 +425,176 @@ final class CorrectionsHoldTest {
     assertThat(only("ADT:stay").atEnd().map(Event::localDate))
         .as("the end of the corrected stay")
         .contains(time("2024-02-03"));
+  }
+
+  @Test
+  void aCorrectionFromAnOldExportIsRefusedInAFileToo() throws IOException {
+    load(resultInVisit(1, "e1", 41)).succeeded();
+    Event old = only(POTASSIUM);
+    load(resultInVisit(2, "e2", 41)).succeeded();
+    load(resultInVisit(3, "e3", 41), "--replace").succeeded();
+    Path file =
+        sites.file(
+            "id,revision,patient,code,time,value,visit_key",
+            String.join(",", old.id(), "2", who, POTASSIUM, "2024-01-05,4.1,e1"));
+    assertThat(load(file).expect(1).err()).contains("the visit of", "new export");
+
+    correctValue(only(POTASSIUM), 41);
+    sites.write("a", Hospitals.corrected(only(POTASSIUM), old.time(), 4.1).with(old.details()));
+    assertThat(only(POTASSIUM).details().visit()).isEqualTo("e1");
+  }
+
+  @Test
+  void aCorrectionMayTakeBackAllThatALoadChanged() throws IOException {
+    load(resultInVisit(1, "e1", 4.1)).succeeded();
+    load(resultInVisit(2, "e1", 41)).succeeded();
+    correctValue(only(POTASSIUM), 4.1);
+    assertThat(values(POTASSIUM)).containsExactly(4.1);
+  }
+
+  @Test
+  void aCorrectedTagOutranksItsSourceWhileTheOthersFollow() throws IOException {
+    load(flagged(1, "preliminary", "")).succeeded();
+    Event result = only(POTASSIUM);
+    var tags = new TreeMap<>(result.details().tags());
+    tags.put("status", "checked");
+    correctValue(result.with(result.details().withTags(ImmutableSortedMap.copyOfSorted(tags))), 41);
+    load(flagged(2, "final", ",'interpretation':[{'coding':[{'code':'H'}]}]")).succeeded();
+    assertThat(only(POTASSIUM).details().tags())
+        .containsEntry("status", "checked")
+        .containsKey("interpretation");
+    load(flagged(3, "amended", "")).succeeded();
+    assertThat(only(POTASSIUM).details().tags()).isEqualTo(tags);
+  }
+
+  @Test
+  void anAmendedValueBesideACorrectedUnitStopsOnce() throws IOException {
+    load(resultInVisit(1, "e1", 41)).succeeded();
+    Event old = only(POTASSIUM);
+    sites.write("a", new Event(old.id(), 2, false, who, POTASSIUM, old.time(), 41, "mmol/L"));
+    assertThat(load(resultInVisit(2, "e1", 4.1)).expect(2).err()).contains(old.id(), "unit");
+    load(resultInVisit(2, "e1", 4.1), "--yes").succeeded();
+    load(resultInVisit(2, "e1", 4.1), "--replace").succeeded();
+    assertThat(values(POTASSIUM)).containsExactly(41.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void aFilesCorrectionOfItsOwnIdStopsOnlyTheExtractThatRenumbersIt(String isRetracted)
+      throws IOException {
+    String header = "id,patient,code,time,value";
+    String row = "," + who + "," + POTASSIUM + ",2024-01-05,41";
+    String later = who + "!" + row.replace("01-05", "02-05");
+    load(sites.file(header, who + row), "--replace").succeeded();
+    load(sites.file(header + ",revision,deleted", who + row + "0,2," + isRetracted)).succeeded();
+    load(sites.file(header, who + row, later), "--replace").succeeded();
+    assertThat(values(POTASSIUM)).containsOnlyOnce(41.0);
+    Path renumbered = sites.file(header, who + "-new" + row, later);
+    assertThat(load(renumbered, "--replace").expect(2).err()).contains(who + "-new");
+    load(renumbered, "--replace", "--yes").succeeded();
+    load(renumbered, "--replace").succeeded();
+  }
+
+  @Test
+  void aRowThatHasLeftStopsItsReturnOnAnotherDate() throws IOException {
+    load(omop("1,2024-01-05,41", "2,2024-01-06,4")).succeeded();
+    Event wrong =
+        with(POTASSIUM).stream().filter(event -> event.value() == 41).findAny().orElseThrow();
+    sites.write("a", retraction(wrong));
+    load(omop("2,2024-01-06,4"), "--replace").succeeded();
+    assertThat(load(omop("3,2024-05-01,41"), "--add").expect(2).err()).contains(wrong.id());
+    load(omop("3,2024-05-01,41"), "--add", "--yes").succeeded();
+    load(omop("4,2024-06-01,41"), "--add").succeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void aRetractedResourceStopsItsCopyUnderANewId(String where) throws IOException {
+    String first = Fhir.potassium(who, 1, who, 41);
+    sites.run("load", where, "--source", who, fhir(first)).succeeded();
+    Event wrong = only(POTASSIUM);
+    sites.write(sites.events("a").contains(wrong) ? "a" : "b", retraction(wrong));
+    sites
+        .run("load", where, "--source", who, fhir(Fhir.potassium("redrawn", 1, who, 4)))
+        .succeeded();
+    for (int copy = 0; copy < 6; copy++) {
+      Path delta = fhir(Fhir.potassium("copy" + copy, 1, who, 41));
+      assertThat(sites.run("load", where, "--source", who, delta).expect(2).err())
+          .contains(wrong.id());
+    }
+  }
+
+  @Test
+  void theRetractionOfOneOfTwoCopiesStopsNoLoad() throws IOException {
+    Path both = fhir(Fhir.potassium(who, 1, who, 41), Fhir.potassium(who + "b", 1, who, 41));
+    load(both).succeeded();
+    sites.write("a", retraction(with(POTASSIUM).getFirst()));
+    load(both, "--replace").succeeded();
+    loadInstead(both).succeeded();
+    assertThat(values(POTASSIUM)).containsExactly(41.0);
+  }
+
+  @Test
+  void anIdDoesNotPassBetweenTwoTransfers() throws IOException {
+    load(inIntensiveCare(1, 10)).succeeded();
+    Event transfer = only("ADT:icu_transfer");
+    load(inIntensiveCare(2, 3, 11)).succeeded();
+    assertThatThrownBy(() -> sites.write("a", retraction(transfer)))
+        .hasMessageContaining("new export");
+    assertThat(with("ADT:icu_transfer")).hasSize(2);
+  }
+
+  @Test
+  void norDoesARetraction() throws IOException {
+    load(inIntensiveCare(1, 10)).succeeded();
+    Event wrong = retract("ADT:icu_transfer");
+    assertThat(load(inIntensiveCare(2, 3, 11)).expect(2).err()).contains(wrong.id());
+    load(inIntensiveCare(2, 3, 11), "--yes").succeeded();
+    load(inIntensiveCare(2, 3, 11), "--replace").succeeded();
+    assertThat(with("ADT:icu_transfer")).hasSize(1);
+  }
+
+  @Test
+  void aReloadAfterAnUnloadKeepsTheIdsOfWhatIsUnchangedAndRefusesTheOthers() throws IOException {
+    load(panel(1, "8462-4", 70, "8462-4", 80)).succeeded();
+    List<Event> before = with("LOINC:8462-4");
+    sites.run("unload", "--site", "a", "--source", who).succeeded();
+    load(panel(1, "8462-4", 70, "8462-4", 80)).succeeded();
+    assertThat(with("LOINC:8462-4")).containsExactlyInAnyOrderElementsOf(before);
+    sites.run("unload", "--site", "a", "--source", who).succeeded();
+    load(panel(2, "8480-6", 190, "8480-6", 180)).succeeded();
+    for (Event old : before) {
+      assertThatThrownBy(() -> sites.write("a", retraction(old)))
+          .hasMessageContaining("new export");
+    }
+  }
+
+  /** A stay in January, with a night in intensive care from each of these days. */
+  private Path inIntensiveCare(int version, int... days) throws IOException {
+    var places = new StringJoiner(",", "'location':[", "],'period'");
+    for (int day : days) {
+      places.add(
+          "{'location':{'reference':'Location/icu'},'period':{'start':'2024-01-%02d','end':'2024-01-%02d'}}"
+              .formatted(day, day + 1));
+    }
+    return fhir(
+        Fhir.resource(
+            "Location",
+            "icu",
+            1,
+            ",'type':[{'coding':[{'system':'http://terminology.hl7.org/CodeSystem/v3-RoleCode','code':'ICU'}]}]"),
+        Fhir.stay(who, version, who, "2024-01-01", "2024-01-30")
+            .replace("'period'", places.toString()));
+  }
+
+  private Path flagged(int version, String status, String more) throws IOException {
+    return fhir(
+        Fhir.observation(
+            who,
+            version,
+            who,
+            "2024-01-05",
+            Fhir.result("2823-3", 41) + ",'status':'" + status + "'" + more));
   }
 
   private Event retract(String code) {

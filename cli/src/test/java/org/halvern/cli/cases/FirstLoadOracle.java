@@ -10,8 +10,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -21,6 +24,8 @@ final class FirstLoadOracle {
   /** Several rows may give one of these between them, so its id tells less than its time. */
   private static final Set<String> JOINT =
       Set.of("ADT:admission", "ADT:discharge", "ADT:icu_transfer");
+
+  private static final AtomicInteger LOADS = new AtomicInteger();
 
   private static final class Correction {
     /** With the id that the oracle's load gave it. */
@@ -59,15 +64,23 @@ final class FirstLoadOracle {
   }
 
   void learn(Path whole) {
-    fresh.load(whole, "--source", "first", "--zone", zone, "--yes").succeeded();
+    // A source's ids outlast its unload, so only a new name gives a first load.
+    String source = "first" + LOADS.incrementAndGet();
+    fresh.load(whole, "--source", source, "--zone", zone, "--yes").succeeded();
     earlier = first;
-    first = fresh.events("a");
-    fresh.run("unload", "--site", "a", "--source", "first").succeeded();
+    first = fresh.events("a").stream().map(event -> withoutSourceInId(event, source)).toList();
+    fresh.run("unload", "--site", "a", "--source", source).succeeded();
     for (Correction correction : corrections) {
       correction.isAdrift |=
           correction.isJoint()
               && first.stream().filter(event -> isAtOnce(event, correction.original)).count() != 1;
     }
+  }
+
+  /** Mixing a source's name into an id again takes it out. */
+  private Event withoutSourceInId(Event event, String source) {
+    char kind = hasVersions ? RowIds.OF_RESOURCE : RowIds.OF_CONTENT;
+    return event.withId(new StoredIds(source).of(kind + event.id()).stored());
   }
 
   /** The rows that it last learned of were not saved, so they will still be new. */

@@ -28,6 +28,11 @@ public final class RepeatedTags {
     return mark > 0 && isOf(stored, stored.substring(0, mark));
   }
 
+  /** The key of the tag of which the stored key holds a value. */
+  public static String plainKey(String stored) {
+    return isFurther(stored) ? stored.substring(0, stored.lastIndexOf('#')) : stored;
+  }
+
   public static boolean hasAny(Map<String, String> tags, String key, Set<String> values) {
     for (Map.Entry<String, String> tag : tags.entrySet()) {
       if (isOf(tag.getKey(), key) && values.contains(tag.getValue())) {

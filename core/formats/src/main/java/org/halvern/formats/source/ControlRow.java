@@ -8,7 +8,7 @@ import org.halvern.model.Event;
  * no query sees, and an id that follows from that event's. The forms are stored data.
  */
 public sealed interface ControlRow
-    permits Original, Hold, SkippedRevisions, SupersededId, SettledCorrection {
+    permits Original, Hold, SkippedRevisions, SupersededId, FormerValue, SettledCorrection {
   /** That of the event of which it speaks. */
   String id();
 
@@ -19,6 +19,7 @@ public sealed interface ControlRow
     }
     return Original.decode(row)
         .or(() -> Hold.decode(row))
+        .or(() -> FormerValue.decode(row))
         .or(() -> SkippedRevisions.decode(row))
         .or(() -> dataSetIdIn(row, SupersededId.ID_END).map(SupersededId::new))
         .or(() -> dataSetIdIn(row, SettledCorrection.ID_END).map(SettledCorrection::new));

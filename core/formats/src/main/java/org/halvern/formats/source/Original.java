@@ -2,6 +2,7 @@ package org.halvern.formats.source;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +10,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.RepeatedTags;
 
 /**
  * What a data set's event was when it was corrected by id, mostly as digests. An id alone does not
@@ -50,6 +53,10 @@ public record Original(
   private static final String FIELDS_TAG = "fields";
   private static final String WATCHED_TAG = "watched";
   private static final String ID_END = "!";
+
+  /** Keeps the row apart from the events of a hospital whose own ids may end in anything. */
+  private static final String OF_OWN_ID = "!q7Zk0w";
+
   private static final String SEX = "PERSON:sex:";
   private static final String OF_VISITS = "ADT:";
   static final int DIGEST_CHARS = 8;
@@ -83,19 +90,21 @@ public record Original(
         && CorrectedIds.mayBeOfDataSet(stored.id());
   }
 
-  /** Whether it is a named event file's, whose id follows from its content as a table's does. */
+  /** Whether it is a row of a named event file, whose next extract may give it another id. */
   public static boolean isOfExtract(Event stored) {
     String source = stored.details().source();
-    return stored.revision() == 1
-        && !stored.deleted()
-        && StoredIds.isOfFirstRelease(stored.id())
+    return !stored.deleted()
+        && (CorrectedIds.mayBeOfDataSet(stored.id())
+            ? stored.revision() == 1 && (StoredIds.isOfFirstRelease(stored.id()) || !isDue(stored))
+            : stored.id().length() + OF_OWN_ID.length() + ID_END.length()
+                <= EventFields.MAX_TEXT_CHARS)
         && !source.isEmpty()
         && SourceNames.shown(source).equals(source)
         && !SourceNames.isOfUnnamedFile(source);
   }
 
   public static String rowIdOf(String correctedId) {
-    return correctedId + ID_END;
+    return correctedId + (CorrectedIds.mayBeOfDataSet(correctedId) ? "" : OF_OWN_ID) + ID_END;
   }
 
   public static boolean isIn(Details details) {
@@ -114,9 +123,10 @@ public record Original(
     if (words.size() != 6) {
       return Optional.empty();
     }
+    String end = row.id().endsWith(OF_OWN_ID + ID_END) ? OF_OWN_ID + ID_END : ID_END;
     return Optional.of(
         new Original(
-            row.id().substring(0, row.id().length() - ID_END.length()),
+            row.id().substring(0, row.id().length() - end.length()),
             row.details().source(),
             row.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
             words.get(0),
@@ -126,7 +136,7 @@ public record Original(
             words.get(4),
             Boolean.parseBoolean(words.get(5)),
             row.details().tags().getOrDefault(MARK_TAG, ""),
-            row.details().tags().getOrDefault(FIELDS_TAG, ""),
+            String.join("", Maps.filterKeys(row.details().tags(), Original::isOfFields).values()),
             row.details().tags().containsKey(WATCHED_TAG)));
   }
 
@@ -226,7 +236,7 @@ public record Original(
   /** A stored row as release 0.4 reads it. */
   public static Event withoutNewerTags(Event row) {
     var tags = new TreeMap<>(row.details().tags());
-    tags.remove(FIELDS_TAG);
+    tags.keySet().removeIf(Original::isOfFields);
     tags.remove(WATCHED_TAG);
     return row.with(row.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
   }
@@ -270,8 +280,10 @@ public record Original(
     if (!mark.isEmpty()) {
       tags.put(MARK_TAG, mark);
     }
-    if (!fields.isEmpty()) {
-      tags.put(FIELDS_TAG, fields);
+    List<String> pieces =
+        Splitter.fixedLength(EventFields.MAX_TEXT_CHARS).omitEmptyStrings().splitToList(fields);
+    for (int piece = 0; piece < pieces.size(); piece++) {
+      tags.put(RepeatedTags.keyAt(FIELDS_TAG, piece), pieces.get(piece));
     }
     if (isWatched) {
       tags.put(WATCHED_TAG, Tags.YES);
@@ -282,6 +294,10 @@ public record Original(
     return Optional.of(
         Event.retraction(rowIdOf(id), stored.map(Event::revision).orElse(0L) + 1)
             .with(Details.NONE.withTags(tags.buildOrThrow()).withSource(source)));
+  }
+
+  private static boolean isOfFields(String key) {
+    return RepeatedTags.plainKey(key).equals(FIELDS_TAG);
   }
 
   private static String digest(String... texts) {

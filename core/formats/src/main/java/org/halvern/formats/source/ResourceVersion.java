@@ -15,6 +15,9 @@ import java.util.TreeMap;
  * @param isSubsetted whether the server has left elements out
  */
 public record ResourceVersion(long number, long time, boolean isSubsetted) {
+  public static final String NUMBER_TAG = "version";
+  public static final String TIME_TAG = "updated";
+
   public static final long NO_TIME = 0;
 
   /** Either text may be empty or malformed. */
@@ -41,10 +44,10 @@ public record ResourceVersion(long number, long time, boolean isSubsetted) {
   public Map<String, String> tags() {
     Map<String, String> tags = new TreeMap<>();
     if (number > 0) {
-      tags.put("version", Long.toString(number));
+      tags.put(NUMBER_TAG, Long.toString(number));
     }
     if (hasTime()) {
-      tags.put("updated", Instant.ofEpochMilli(time).toString());
+      tags.put(TIME_TAG, Instant.ofEpochMilli(time).toString());
     }
     if (isSubsetted) {
       tags.put("subsetted", "yes");

@@ -31,8 +31,8 @@ import org.halvern.model.Event;
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
  */
 public final class RowIds {
-  static final char OF_CONTENT = 'c';
-  static final char OF_RESOURCE = 'r';
+  public static final char OF_CONTENT = 'c';
+  public static final char OF_RESOURCE = 'r';
   static final char BEFORE_FORMER = ' ';
   static final String OF_FIRST_RELEASE = "h";
   static final String BEFORE_FORMER_END = "e";

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
@@ -14,7 +15,8 @@ import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.site.state.RowField;
+import org.halvern.site.state.FormerValues;
+import org.halvern.site.state.RowFields;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -45,6 +47,7 @@ final class BatchComparison {
       NewestRows.Marks overtaken,
       NewestRows.Marks retold,
       NewestRows.Marks claimed,
+      ChangedEvents changed,
       StoredCorrections corrections,
       boolean mayHaveGaps,
       CorrectionJudge judge,
@@ -67,6 +70,7 @@ final class BatchComparison {
           stored.new Marks(),
           stored.new Marks(),
           stored.new Marks(),
+          new ChangedEvents(),
           corrections,
           request.followsRemoval(),
           new CorrectionJudge(request, stored, corrections),
@@ -77,6 +81,7 @@ final class BatchComparison {
     long heapBytes() {
       return merged.heapBytes()
           + judge.heapBytes()
+          + changed.heapBytes()
           + Held.inEntries(request.order().successors().size());
     }
   }
@@ -141,18 +146,28 @@ final class BatchComparison {
     findings.events++;
     shared.judge.noteInFile(sent.id());
     SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
-    if (sent.revision() > 1 && CorrectedIds.mayBeOfDataSet(sent.id())) {
-      finder.find(sent.id()).map(Row::event).ifPresent(this::noteCorrected);
+    // A file may revise millions of its own rows, and each still tells of its patient and code.
+    if (sent.revision() > 1 && (sent.deleted() || CorrectedIds.mayBeOfDataSet(sent.id()))) {
+      finder
+          .find(sent.id())
+          .map(Row::event)
+          .filter(old -> old.revision() < sent.revision())
+          .ifPresent(old -> noteCorrected(old, sent));
     }
     compare(request.name().isEmpty() ? sent : asStored(sent, sent.id()));
   }
 
-  private void noteCorrected(Event old) {
+  private void noteCorrected(Event old, Event sent) {
+    FormerValues.objectionTo(sent, old, id -> finder.find(id).isPresent())
+        .ifPresent(
+            reason -> {
+              throw new Refusal(Refusal.Kind.CONFLICT, reason);
+            });
     if (StoredIds.isLegacy(old)) {
       findings.corrected.add(SourceNames.LEGACY);
     } else if (Original.isDue(old) || (Original.isOfExtract(old) && !request.replaces())) {
       findings.corrected.add(old.details().source());
-      shared.corrections.note(RowField.originalOf(old));
+      shared.corrections.note(RowFields.originalOf(old));
     }
   }
 
@@ -194,11 +209,28 @@ final class BatchComparison {
       shared.overtaken.add(found.get());
       shared.claimed.add(found.get());
       add(event);
+      keepFormerValues(found.get().event(), event);
       if (!found.get().event().code().equals(event.code())) {
         shared.judge.noteNew(event, isOnlyKept);
       }
     } else {
       compareByRevision(event, found.get().event());
+    }
+  }
+
+  /** Earlier releases read nearly every row otherwise, and their corrections are carried over. */
+  private void keepFormerValues(Event old, Event now) {
+    if (request.isDataSet()
+        && Original.isDue(old)
+        && !now.deleted()
+        && request.followsKeptRowsOf(Differences.tableOf(old))) {
+      for (String id : FormerValues.rowIdsFor(old, now)) {
+        findings.changesIds = true;
+        finder
+            .find(id)
+            .ifPresentOrElse(
+                this::keep, () -> newEvents.add(FormerValue.rowFor(id, request.name())));
+      }
     }
   }
 

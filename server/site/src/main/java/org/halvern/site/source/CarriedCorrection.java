@@ -1,15 +1,17 @@
 package org.halvern.site.source;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.site.state.RowField;
+import org.halvern.site.state.RowFields;
+import org.halvern.site.state.RowFields.Field;
 import org.halvern.storage.NewestRows;
 
 /**
@@ -37,30 +39,34 @@ record CarriedCorrection(
             .filter(event -> Original.hadCode(event, original.code()))
             .findFirst()
             .orElse(leftOut.getFirst());
-    String before = original.fields().isEmpty() ? recallFields(today, finder) : original.fields();
+    RowFields before =
+        original.fields().isEmpty()
+            ? recallFields(today, finder)
+            : new RowFields(original.fields());
     Event unchanged = corrections.asRevised(correction);
     Event both = unchanged;
-    List<String> after = new ArrayList<>();
-    for (RowField field : RowField.values()) {
-      String was = field.in(before);
-      boolean isCorrected = !was.equals(field.digestOf(correction));
-      boolean hasChanged = !was.equals(field.digestOf(today));
-      boolean follows =
-          !isCorrected
-              && hasChanged
-              && (field != RowField.VISIT || unchanged.patient().equals(today.patient()));
-      both = follows ? field.copy(today, both) : both;
-      after.add(follows ? field.digestOf(today) : isCorrected && hasChanged ? CONTESTED : was);
+    var after = new RowFields(before.stored());
+    for (Field field : RowFields.in(correction, today)) {
+      if (before.get(field).equals(field.digestOf(today))) {
+        continue;
+      } else if (isCorrected(field, before)) {
+        after.put(field, CONTESTED);
+      } else if (partsValueFromUnit(field, before, today)) {
+        stop("of its value and unit, its row has changed the one that was not corrected");
+        after.put(field, CONTESTED);
+      } else if (field != RowField.VISIT || unchanged.patient().equals(today.patient())) {
+        both = field.copy(today, both);
+        after.put(field, field.digestOf(today));
+      }
     }
-    End end = both.details().end();
-    if (end != null && end.time() < both.time()) {
-      stop("its row has changed so that it would end before it starts");
-      corrections.note(original.withFields(RowField.digestsOf(today)));
+    Optional<String> flaw = flawOf(both);
+    if (flaw.isPresent()) {
+      stop("its row has changed so that it would " + flaw.get());
+      corrections.note(original.withFields(new RowFields(today).stored()));
       return;
     }
     boolean isRecoded = !RowField.CODE.digestOf(both).equals(RowField.CODE.digestOf(unchanged));
-    String fields = String.join(" ", after);
-    corrections.note((isRecoded ? original.codedAs(today) : original).withFields(fields));
+    corrections.note((isRecoded ? original.codedAs(today) : original).withFields(after.stored()));
     Event revised = both;
     if (!revised.equals(unchanged)) {
       corrections.requireNoPartFor(correction.id());
@@ -69,17 +75,40 @@ record CarriedCorrection(
     for (Event further : isRecoded ? leftOut : List.<Event>of()) {
       if (!further.code().equals(today.code()) && Original.isOtherCodeFor(further, today)) {
         add.accept(asCorrectionOf(further, RowField.CODE.copy(further, revised)));
-        after.set(0, RowField.CODE.digestOf(further));
-        corrections.note(Original.of(further.id(), further).withFields(String.join(" ", after)));
+        after.put(RowField.CODE, RowField.CODE.digestOf(further));
+        corrections.note(Original.of(further.id(), further).withFields(after.stored()));
       }
     }
   }
 
+  private boolean isCorrected(Field field, RowFields before) {
+    return !before.get(field).equals(field.digestOf(correction));
+  }
+
+  /** One side's number may not be in the other side's unit. */
+  private boolean partsValueFromUnit(Field changed, RowFields before, Event today) {
+    Field other = changed == RowField.UNIT ? RowField.RESULT : RowField.UNIT;
+    return (changed == RowField.RESULT
+            || (changed == RowField.UNIT && !correction.unit().isEmpty()))
+        && isCorrected(other, before)
+        && !other.digestOf(correction).equals(other.digestOf(today));
+  }
+
+  private static Optional<String> flawOf(Event event) {
+    End end = event.details().end();
+    if (end != null && end.time() < event.time()) {
+      return Optional.of("end before it starts");
+    }
+    return Optional.of("have too many tags")
+        .filter(_ -> event.details().tags().size() > EventFields.MAX_TAGS);
+  }
+
   /** Releases before 0.5 kept no fields, and the corrected row stays only until a compaction. */
-  private String recallFields(Event today, NewestRows.Finder finder) {
+  private RowFields recallFields(Event today, NewestRows.Finder finder) {
+    var fields = new RowFields(today);
     if (request.replacesEarlierRelease() || request.replacesLegacy()) {
       // EarlierCorrections carries these over.
-      return RowField.digestsOf(today);
+      return fields;
     }
     List<Event> forms =
         finder.findFirstRevisions(correction.id()).stream()
@@ -87,14 +116,27 @@ record CarriedCorrection(
             .toList();
     if (forms.isEmpty() && isOpen(correction) && today.details().end() != null && !isOpen(today)) {
       stop("is still open, though its row has ended");
+    } else if (forms.isEmpty() && mayNameItsWard(today)) {
+      stop(
+          "has another visit_key than its resource now gives, which is " + today.details().visit());
     }
-    return Arrays.stream(RowField.values())
-        .map(field -> recall(field, forms, today))
-        .collect(Collectors.joining(" "));
+    RowFields.in(correction, today)
+        .forEach(field -> fields.put(field, recall(field, forms, today)));
+    return fields;
+  }
+
+  /** Release 0.4 took each of a stay's wards for a visit. */
+  private boolean mayNameItsWard(Event today) {
+    return request.order().kind() == LoadOrder.Kind.RESOURCES
+        && request.holdsRows()
+        && correction.patient().equals(today.patient())
+        && !correction.details().visit().isEmpty()
+        && !today.details().visit().isEmpty()
+        && !RowField.VISIT.digestOf(correction).equals(RowField.VISIT.digestOf(today));
   }
 
   /** Where the row's forms differ, the correction may have restored an earlier one. */
-  private static String recall(RowField field, List<Event> forms, Event today) {
+  private static String recall(Field field, List<Event> forms, Event today) {
     List<String> digests =
         forms.stream()
             .filter(form -> form.code().equals(today.code()))

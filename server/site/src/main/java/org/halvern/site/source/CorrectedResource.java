@@ -358,6 +358,7 @@ final class CorrectedResource {
       String content = slot.original == null ? "" : slot.original.content();
       Optional<Integer> same = code == null ? Optional.empty() : best(code, content, slot.ordinal);
       if (same.isPresent()) {
+        requireNoRival(request, slot, events.get(same.get()));
         take(same.get(), slot);
       } else {
         (slot.original == null ? unknown : recoded).add(slot);
@@ -403,6 +404,28 @@ final class CorrectedResource {
         .filter(slot -> !matches.containsValue(slot))
         .forEach(slot -> requireNotRecoded(request, slot));
     return Maps.transformValues(matches, Slot::correction);
+  }
+
+  /** Where a corrected event has changed beside a new one of its code, either may be it. */
+  private void requireNoRival(LoadRequest request, Slot slot, Event likeliest) {
+    Original row = slot.original;
+    if (row != null
+        && !row.content().equals(Original.contentOf(likeliest))
+        && open.stream().filter(place -> Original.hadCode(events.get(place), row.code())).count()
+            > slots.stream()
+                .filter(other -> row.code().equals(other.code()) && !matches.containsValue(other))
+                .count()) {
+      request.stop(
+          ("at site %s, the event %s was corrected or retracted by id, and its %s now has"
+                  + " several changed events of the code %s. With --yes the load leaves out the one"
+                  + " on %s; check that resource's events afterwards")
+              .formatted(
+                  request.site(),
+                  slot.correction.id(),
+                  Differences.tableOf(likeliest),
+                  likeliest.code(),
+                  EventTimes.formatDate(likeliest.localDate())));
+    }
   }
 
   /** A further code for a happening that was corrected under all its codes is no new happening. */

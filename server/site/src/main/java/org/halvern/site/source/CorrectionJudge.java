@@ -24,15 +24,18 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.source.ControlRow;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Event;
 import org.halvern.site.state.RowField;
+import org.halvern.site.state.RowFields;
 import org.halvern.site.state.Sources;
 import org.halvern.site.state.Suspects;
 import org.halvern.storage.NewestRows;
@@ -42,7 +45,7 @@ import org.halvern.storage.SourceRows;
  * Judges every correction in a load's reach, whatever its format and options. One is <i>carried</i>
  * if the load has left an event out for it, and then it follows what the source has changed.
  * Otherwise its row has <i>left</i>, and the load stops at any new event that may be that row in
- * another form. Later loads keep watching for one of its date.
+ * another form. Later loads keep watching for one of its date or value.
  */
 final class CorrectionJudge {
   /**
@@ -117,6 +120,12 @@ final class CorrectionJudge {
         stored.scanCorrections(
             CorrectedIds::mayBeOfDataSet, row -> consider(row.event(), finder), _ -> {});
       }
+      if (mayFollowEventFiles()) {
+        stored.scanCorrections(
+            id -> !CorrectedIds.mayBeOfDataSet(id),
+            row -> considerOwnId(row.event(), finder),
+            _ -> {});
+      }
     }
     List<LeftRow> elsewhere = request.order().leftElsewhere();
     List<LeftRow> known =
@@ -174,6 +183,21 @@ final class CorrectionJudge {
         .collect(Collectors.toSet());
   }
 
+  private boolean mayFollowEventFiles() {
+    return (request.holdsRows() && !request.isDataSet()) || !request.order().insteadOf().isEmpty();
+  }
+
+  /** An extract's own rows may have any revision, and are no corrections. */
+  private void considerOwnId(Event revised, NewestRows.Finder finder) {
+    String source = revised.details().source();
+    if (ControlRow.in(revised).isEmpty()
+        && (source.isEmpty()
+            || SourceNames.isOfUnnamedFile(source)
+            || !SourceNames.shown(source).equals(source))) {
+      consider(revised, finder);
+    }
+  }
+
   private void consider(Event correction, NewestRows.Finder finder) {
     String id = correction.id();
     Original original =
@@ -188,12 +212,16 @@ final class CorrectionJudge {
     List<String> keysOfDate = Suspects.keysOfDate(original, correction);
     LeftRow row =
         mayHaveLeftBefore(original)
-            ? new LeftRow(request.site(), id, keysOfDate, false)
+            ? new LeftRow(request.site(), id, keysWatched(original, keysOfDate), false)
             : Suspects.leftRow(request.site(), original, correction, isOfResources());
     corrected.put(id, new Corrected(original, row, keysOfDate));
     if (correction.deleted() && original.code().equals(Original.digestOf(Codes.STAY))) {
       withRetractedStay.add(original.patient());
     }
+  }
+
+  private static List<String> keysWatched(Original row, List<String> keysOfDate) {
+    return Stream.concat(keysOfDate.stream(), Stream.of(Suspects.keyOfValue(row))).toList();
   }
 
   private boolean isInReach(Original row) {
@@ -221,10 +249,12 @@ final class CorrectionJudge {
   /** For a correction with no stored {@link Original}: an earlier release's, or an unloaded one. */
   private Optional<Original> recall(Event correction, NewestRows.Finder finder) {
     String id = correction.id();
-    if (StoredIds.isOfFirstRelease(id)) {
+    boolean isOwnId = !CorrectedIds.mayBeOfDataSet(id);
+    if (isOwnId || StoredIds.isOfFirstRelease(id)) {
       return finder
           .findFirstRevision(id)
           .filter(Original::isOfExtract)
+          .or(() -> Optional.of(correction).filter(_ -> isOwnId && !correction.deleted()))
           .map(row -> Original.of(id, row));
     } else if (!request.isDataSet()) {
       return Optional.empty();
@@ -344,7 +374,9 @@ final class CorrectionJudge {
     } else if (known != null
         && event.code().equals(Codes.STAY)
         && request.followsKeptRowsOf(Differences.tableOf(event))
-        && !RowField.END.in(known.original.fields()).equals(RowField.END.digestOf(event))) {
+        && !new RowFields(known.original.fields())
+            .get(RowField.END)
+            .equals(RowField.END.digestOf(event))) {
       event.atEnd().ifPresent(end -> retractedBefore.put(endOf(end), correction.id()));
     }
   }
@@ -403,6 +435,9 @@ final class CorrectionJudge {
               && corrections.find(finder, id).filter(Event::isErased).isEmpty()) {
             stopIfInAnotherPart(one);
           }
+        } else if (mayBeCopied(one.original)) {
+          own.add(
+              new LeftRow(request.site(), id, List.of(Suspects.keyOfCopy(one.original)), false));
         }
       }
     }
@@ -422,6 +457,17 @@ final class CorrectionJudge {
     return own;
   }
 
+  /** A server may give a resource again under a new id, and keep the old one. */
+  private boolean mayBeCopied(Original row) {
+    return isOfResources()
+        && corrections.wasMet(row.id())
+        && request.holdsRows()
+        && request.order().insteadOf().isEmpty()
+        && !request.replacesEarlierRelease()
+        && !row.table().equals("Patient")
+        && !Suspects.isCodeOfStay(row.code());
+  }
+
   private void follow(
       String id, List<Event> leftOut, NewestRows.Finder finder, Consumer<Event> add) {
     Event correction = corrections.find(finder, id).orElseThrow();
@@ -432,10 +478,11 @@ final class CorrectionJudge {
         .ifPresent(one -> one.follow(finder, add));
   }
 
-  /** Remembers it, so that only an event of its date stops a later load, and only once. */
+  /** Remembers it, so that only an event of its date or value stops a later load, and only once. */
   private void noteLeft(Corrected one, NewestRows.Finder finder) {
     if (ofNewEvents.hasAnyFor(one.row) || !ofAnySource.contains(one.row.id())) {
-      corrections.noteLeft(one.original, !ofNewEvents.hasAnyOf(one.keysOfDate));
+      corrections.noteLeft(
+          one.original, !ofNewEvents.hasAnyOf(keysWatched(one.original, one.keysOfDate)));
     }
     if (!one.original.hasLeft() && !ofAnySource.contains(one.row.id())) {
       Optional<Event> correction = corrections.find(finder, one.row.id());

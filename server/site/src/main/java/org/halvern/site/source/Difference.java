@@ -23,6 +23,7 @@ import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.ControlRow;
+import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadReport;
@@ -138,7 +139,7 @@ public final class Difference implements Closeable {
         removeWhatGoes(shared);
         var traces = new Traces(shared, this::add);
         traces.dropIfTooMany(findings.events, row -> remove(row, shared));
-        findings.changesIds |= traces.leaveFor(gone);
+        findings.changesIds |= traces.leaveFor(gone, findings.unloadedIds);
         shared.merged().follow(stored);
         visits.followWithMovedCorrections();
         leftRows = shared.judge().judge(findings.replaced, this::isRenumbered, this::add);
@@ -392,7 +393,8 @@ public final class Difference implements Closeable {
   private Predicate<Details> inTables() {
     Set<String> tables = Set.copyOf(request.order().tables());
     return request.coversEveryTable()
-        ? details -> !(request.isDataSet() && SupersededId.isIn(details))
+        ? details ->
+            !(request.isDataSet() && (SupersededId.isIn(details) || FormerValue.isIn(details)))
         : details -> tables.contains(Differences.tableOf(details));
   }
 

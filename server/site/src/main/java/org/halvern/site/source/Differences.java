@@ -3,8 +3,10 @@ package org.halvern.site.source;
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.halvern.formats.source.Declared;
 import org.halvern.model.Details;
@@ -16,7 +18,7 @@ final class Differences {
   long events;
   long outranked;
 
-  /** Whether a stored event gets another id. */
+  /** Whether a stored event gets another id, or changes under its id. */
   boolean changesIds;
 
   /** Live events that the source has and keeps, by table. */
@@ -50,6 +52,9 @@ final class Differences {
   /** Likewise, the events that such a resource gave before. */
   final List<Event> fromCorrectedResources = new ArrayList<>();
 
+  /** The digests of the codes that these ids of changed resources had before an unload. */
+  final Map<String, String> unloadedIds = new HashMap<>();
+
   /** Of the whole events that {@link #add} has kept. */
   private long eventBytes;
 
@@ -75,6 +80,7 @@ final class Differences {
     reliedOn.addAll(more.reliedOn);
     corrected.addAll(more.corrected);
     held.addAll(more.held);
+    unloadedIds.putAll(more.unloadedIds);
     ofCorrectedResources.addAll(more.ofCorrectedResources);
     fromCorrectedResources.addAll(more.fromCorrectedResources);
     Iterables.concat(more.ofCorrectedResources, more.fromCorrectedResources)
@@ -82,7 +88,11 @@ final class Differences {
   }
 
   long heapBytes() {
-    return eventBytes + replaced.heapBytes() + doubledTransfers.heapBytes() + reread.heapBytes();
+    return eventBytes
+        + Held.inEntries(unloadedIds.size())
+        + replaced.heapBytes()
+        + doubledTransfers.heapBytes()
+        + reread.heapBytes();
   }
 
   private static void addAll(ObjectLongHashMap<String> sums, ObjectLongHashMap<String> more) {

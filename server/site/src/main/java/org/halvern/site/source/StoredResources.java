@@ -25,8 +25,9 @@ final class StoredResources {
    *
    * @param code the digest of its event's, or empty if no event can have it again
    * @param row null once that has gone
+   * @param unloaded the forms that it had before an unload, if it has left no other trace
    */
-  private record Used(String id, String code, @Nullable Row row) {}
+  private record Used(String id, String code, @Nullable Row row, List<Event> unloaded) {}
 
   private final BatchComparison.Shared shared;
   private final LoadRequest request;
@@ -58,29 +59,57 @@ final class StoredResources {
     }
     List<Used> namesakes = namesakesOf(sent, ids);
     for (Used used : namesakes) {
-      if (used.row != null && claimUnchanged(used.row, sent)) {
+      if (used.row == null ? returnsUnchanged(used, sent, ids) : claimUnchanged(used.row, sent)) {
         return Optional.of(ids.storedAs(used.id));
       }
     }
-    return namesakes.isEmpty() ? Optional.of(placeAnew(ids)) : Optional.empty();
+    if (namesakes.isEmpty()) {
+      return Optional.of(placeAnew(ids));
+    }
+    shared.changed().note(ids.resource(), sent);
+    return Optional.empty();
   }
 
-  /** For an event that was not {@link #placeIfSure sure}. */
+  /**
+   * For an event that was not {@link #placeIfSure sure}. It keeps an id only if it can be no other
+   * row, and that row no other event.
+   */
   Ids placeChanged(Event sent, Ids ids) {
     List<Used> namesakes = namesakesOf(sent, ids);
-    for (Used used : namesakes.reversed()) {
-      boolean isInPlace = StoredIds.ordinalOf(used.id) == StoredIds.ordinalOf(ids.stored());
-      if (used.row == null
-          ? isInPlace && namesakes.size() == 1
-          : (isInPlace || namesakes.size() == 1) && shared.claimed().add(used.row)) {
+    List<Used> free =
+        namesakes.stream()
+            .filter(
+                used ->
+                    used.row == null
+                        ? isInPlace(used, ids) && namesakes.size() == 1
+                        : !shared.claimed().contains(used.row))
+            .toList();
+    if (free.size() == 1 && !shared.changed().hasSeveral(ids.resource(), sent)) {
+      Used used = free.getFirst();
+      if (used.row == null || shared.claimed().add(used.row)) {
         return ids.storedAs(used.id);
       }
     }
     return placeAnew(ids);
   }
 
+  private static boolean isInPlace(Used used, Ids ids) {
+    return StoredIds.ordinalOf(used.id) == StoredIds.ordinalOf(ids.stored());
+  }
+
+  private static boolean returnsUnchanged(Used used, Event sent, Ids ids) {
+    return isInPlace(used, ids) && used.unloaded.stream().anyMatch(old -> isUnchanged(old, sent));
+  }
+
+  private static boolean isUnchanged(Event stored, Event sent) {
+    return stored.code().equals(sent.code())
+        && stored.time() == sent.time()
+        && Double.compare(stored.value(), sent.value()) == 0;
+  }
+
   /** An id that no event has had. Only the event in that place can be given it. */
   Ids placeAnew(Ids ids) {
+    traceUnloaded(ids.resource());
     String id = ids.stored();
     while (isTaken(id, ids.resource())) {
       id += StoredIds.DISPLACED;
@@ -105,12 +134,7 @@ final class StoredResources {
   }
 
   private boolean claimUnchanged(Row row, Event sent) {
-    Event stored = row.event();
-    return request.owns(stored)
-        && stored.code().equals(sent.code())
-        && stored.time() == sent.time()
-        && Double.compare(stored.value(), sent.value()) == 0
-        && shared.claimed().add(row);
+    return request.owns(row.event()) && isUnchanged(row.event(), sent) && shared.claimed().add(row);
   }
 
   private List<Used> namesakesOf(Event sent, Ids ids) {
@@ -156,12 +180,35 @@ final class StoredResources {
                 new Used(
                     id,
                     batch.isOwn(row) && !row.event().deleted() ? Original.codeOf(row.event()) : "",
-                    row))
+                    row,
+                    List.of()))
         .or(
             () ->
                 batch
                     .findOwnId(SupersededId.rowIdOf(id))
-                    .map(trace -> new Used(id, SupersededId.codeIn(trace.event()), null)));
+                    .map(
+                        trace -> new Used(id, SupersededId.codeIn(trace.event()), null, List.of())))
+        .or(() -> findUnloaded(id));
+  }
+
+  /** An unload leaves no traces, but its rows stay until their snapshots have expired. */
+  private Optional<Used> findUnloaded(String id) {
+    List<Event> forms =
+        request.source().getEmptiedAt() == 0 ? List.of() : batch.finder.findFirstRevisions(id);
+    List<String> codes = forms.stream().map(Original::codeOf).distinct().toList();
+    return forms.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Used(id, codes.size() == 1 ? codes.getFirst() : SupersededId.NO_CODE, null, forms));
+  }
+
+  /** The resource has changed since its unload, so some of its ids may not come back. */
+  private void traceUnloaded(String resource) {
+    for (Used used : usedBy(resource)) {
+      if (!used.unloaded.isEmpty()) {
+        batch.findings.unloadedIds.put(used.id, used.code);
+      }
+    }
   }
 
   /** A correction that release 0.2 stored leaves no trace when it is unloaded. */

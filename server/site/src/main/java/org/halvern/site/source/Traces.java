@@ -2,12 +2,16 @@ package org.halvern.site.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SupersededId;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -39,19 +43,26 @@ final class Traces {
   /** A warehouse that renumbers every extract would otherwise fill the site with them. */
   void dropIfTooMany(long events, Consumer<Row> remove) {
     if (request.isDataSet() && !request.isOfSomePatients()) {
-      SourceRows earlier = SourceRows.named(request.name()).retractions().where(SupersededId::isIn);
-      var count = new LongAdder();
-      shared.stored().scan(earlier, shared.kept(), _ -> true, _ -> count.increment());
-      dropsEarlier = count.sum() > Math.max(ALWAYS_KEPT, events);
-      if (dropsEarlier) {
-        shared.stored().scan(earlier, shared.kept(), _ -> true, remove);
-      }
+      dropsEarlier = dropIfTooMany(SupersededId::isIn, events, remove);
+      var _ = dropIfTooMany(FormerValue::isIn, events, remove);
     }
   }
 
+  private boolean dropIfTooMany(Predicate<Details> kind, long events, Consumer<Row> remove) {
+    SourceRows earlier = SourceRows.named(request.name()).retractions().where(kind);
+    var count = new LongAdder();
+    shared.stored().scan(earlier, shared.kept(), _ -> true, _ -> count.increment());
+    boolean areTooMany = count.sum() > Math.max(ALWAYS_KEPT, events);
+    if (areTooMany) {
+      shared.stored().scan(earlier, shared.kept(), _ -> true, remove);
+    }
+    return areTooMany;
+  }
+
   /** Returns whether any id is taken away. */
-  boolean leaveFor(NewestRows.Marks gone) {
+  boolean leaveFor(NewestRows.Marks gone, Map<String, String> unloadedIds) {
     if (request.isDataSet()) {
+      unloadedIds.forEach(this::leave);
       gone.forEachNotIn(shared.claimed(), this::note);
       String emptied = request.order().insteadOf();
       if (!emptied.isEmpty() && !request.replacesLegacy()) {
@@ -72,8 +83,12 @@ final class Traces {
           request.order().kind() == LoadOrder.Kind.RESOURCES && !gone.deleted()
               ? Original.codeOf(gone)
               : SupersededId.NO_CODE;
-      due.add(SupersededId.rowFor(gone.id(), code, request.name()));
+      leave(gone.id(), code);
     }
+  }
+
+  private void leave(String id, String code) {
+    due.add(SupersededId.rowFor(id, code, request.name()));
     if (due.size() == IDS_PER_FINDER) {
       flush();
     }

@@ -76,7 +76,10 @@ public final class LateCorrections {
   }
 
   private Optional<Original> ofListed(Row row) {
-    return Original.in(row.event()).filter(original -> bulk.listsForRemoval(original.id()));
+    // A replica of release 0.4 cannot read what was kept of an event with an id of its own.
+    return Original.in(row.event())
+        .filter(original -> change.getJudgesFields() || CorrectedIds.mayBeOfDataSet(original.id()))
+        .filter(original -> bulk.listsForRemoval(original.id()));
   }
 
   /**
@@ -99,7 +102,9 @@ public final class LateCorrections {
 
   private boolean changesInItsResource(Original row) {
     return bulk.liveEvent(row.id(), store.patients())
-        .map(again -> !row.isOf(again.patient()) || !row.fields().equals(RowField.digestsOf(again)))
+        .map(
+            again ->
+                !row.isOf(again.patient()) || !row.fields().equals(new RowFields(again).stored()))
         .orElse(change.hasExports());
   }
 

@@ -26,7 +26,7 @@ import org.halvern.storage.NewestRows.Row;
  * @param rows the {@link Original}s to store with the write
  * @param sources those that have an event corrected
  * @param conflicts the stored events that a merge has raised past a revision of the write
- * @param objections why it is refused, if a load has dropped one of its ids
+ * @param objections why it is refused, if a load has dropped or changed one of its events
  */
 record Originals(
     List<Event> rows,
@@ -45,7 +45,8 @@ record Originals(
         BinaryOperator.maxBy(Comparator.comparingLong(place -> write.get(place).revision()));
     for (int place = 0; place < write.size(); place++) {
       Event event = write.get(place);
-      if (SupersededId.mayNameOne(event)) {
+      if (SupersededId.mayNameOne(event)
+          || (format > Commands.FIFTH_FORMAT && event.revision() > 1)) {
         highest.merge(event.id(), place, higher);
       }
     }
@@ -80,9 +81,12 @@ record Originals(
     } else if (StoredIds.isLegacy(old)) {
       sources.add(SourceNames.LEGACY);
     } else if (format > Commands.FIFTH_FORMAT
+        && sent.revision() > old.revision()
         && (Original.isDue(old) || Original.isOfExtract(old))) {
+      FormerValues.objectionTo(sent, old, id -> finder.find(id).isPresent())
+          .ifPresent(objections::add);
       sources.add(old.details().source());
-      RowField.originalOf(old).rowAfter(storedOriginal(old, finder)).ifPresent(rows::add);
+      RowFields.originalOf(old).rowAfter(storedOriginal(old, finder)).ifPresent(rows::add);
     } else if (Original.isDue(old)) {
       sources.add(old.details().source());
       Original.of(old.id(), old)

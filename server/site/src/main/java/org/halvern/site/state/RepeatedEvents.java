@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.halvern.formats.source.ControlRow;
+import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -84,17 +85,23 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
     return found;
   }
 
-  /** The holders' rows whose events a purge took. They would hold the next one with such an id. */
+  /**
+   * The holders' rows and former values of the events that a purge took. They would speak of the
+   * next one with such an id.
+   */
   static NewestRows.Marks holdsOfNothing(NewestRows stored) {
     NewestRows.Marks found = stored.new Marks();
     try (NewestRows.Finder finder = stored.new Finder()) {
       Consumer<Row> check =
           row ->
-              ControlRow.in(row.event(), Hold.class)
+              ControlRow.in(row.event())
                   .filter(hold -> finder.findWithWaiting(hold.id()).isEmpty())
                   .ifPresent(_ -> found.add(row));
       for (String holder : Iterables.concat(List.of(""), stored.sources())) {
-        SourceRows holds = SourceRows.named(holder).retractions().where(Hold::mayBeOne);
+        SourceRows holds =
+            SourceRows.named(holder)
+                .retractions()
+                .where(row -> Hold.mayBeOne(row) || FormerValue.isIn(row));
         stored.scan(holds, stored.new Marks(), _ -> true, check);
         stored.scanWaiting(holds, check);
       }

@@ -26,6 +26,8 @@ public final class Suspects {
           .map(Original::digestOf)
           .collect(Collectors.toUnmodifiableSet());
 
+  private static final String OF_VALUE = "=";
+
   private final String site;
   private final Withdrawals withdrawals;
   private final Set<String> wanted;
@@ -69,6 +71,16 @@ public final class Suspects {
         .toList();
   }
 
+  /** The key of the events that have its number, on any date. */
+  public static String keyOfValue(Original row) {
+    return row.patient() + row.code() + new RowFields(row.fields()).get(RowField.RESULT) + OF_VALUE;
+  }
+
+  /** The key of the events that have its date and its number. */
+  public static String keyOfCopy(Original row) {
+    return row.patient() + row.code() + row.content();
+  }
+
   /** The extract may come to say what the correction does. */
   private static Stream<Original> formsOf(Original row, Event correction) {
     return correction.deleted()
@@ -97,10 +109,18 @@ public final class Suspects {
       Optional.of(Original.patientOf(event))
           .filter(patients::contains)
           .ifPresent(patientsWithNew::add);
-      LeftRow.keysOf(event).stream()
+      Stream.concat(LeftRow.keysOf(event).stream(), keyOfValue(event).stream())
           .filter(wanted::contains)
           .forEach(key -> newcomers.putIfAbsent(key, event));
     }
+  }
+
+  private Optional<String> keyOfValue(Event event) {
+    return Optional.of(Original.patientOf(event))
+        .filter(patient -> event.hasValue() && patients.contains(patient))
+        .map(
+            patient ->
+                patient + Original.codeOf(event) + RowField.RESULT.digestOf(event) + OF_VALUE);
   }
 
   public boolean hasAnyFor(LeftRow row) {
@@ -123,7 +143,7 @@ public final class Suspects {
     return pairs.isEmpty()
         ? List.of()
         : List.of(
-            ("these events were corrected or retracted by id, and this load lacks their rows. For"
+            ("these events were corrected or retracted by id, and this load lacks their rows or has them twice. For"
                     + " each, a new row of the same patient and code has come, which may be the same one,"
                     + " changed. If a correction came while this load ran, run it again. Give --yes to save those beside the corrections, and retract by its new"
                     + " id any that is the same:%s")

@@ -1,0 +1,85 @@
+package org.halvern.site.state;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.source.FormerValue;
+import org.halvern.model.Event;
+
+/**
+ * Tells a correction that was made from an export which a load has since outdated. It is a whole
+ * event, so it would put back whatever that load changed.
+ */
+public final class FormerValues {
+  private static final String PATIENT = "PATIENT";
+  private static final String WHOLE = "";
+
+  private FormerValues() {}
+
+  /** The ids of the rows that a load leaves as it changes an event under its id. */
+  public static List<String> rowIdsFor(Event old, Event now) {
+    Map<String, String> lost = onlyIn(old, now);
+    return lost.isEmpty()
+        ? List.of()
+        : Stream.concat(
+                Stream.of(rowIdOfWhole(old)),
+                lost.entrySet().stream().map(field -> rowIdOf(old, field)))
+            .toList();
+  }
+
+  /**
+   * Why the first correction of an event must be refused. One that only restores a whole earlier
+   * form is meant so, since it would have changed nothing in an export of that form.
+   *
+   * @param isStored whether the site has a row with an id
+   */
+  public static Optional<String> objectionTo(Event sent, Event now, Predicate<String> isStored) {
+    if (sent.deleted() || isStored.test(rowIdOfWhole(sent))) {
+      return Optional.empty();
+    }
+    return onlyIn(sent, now).entrySet().stream()
+        .filter(field -> isStored.test(rowIdOf(sent, field)))
+        .findFirst()
+        .map(
+            field ->
+                ("a load has changed the %s of the event %s, and this would change it back; make the"
+                        + " correction from a new export. If you mean it, first send that export's"
+                        + " event unchanged with revision 2, and then this with revision 3")
+                    .formatted(field.getKey().toLowerCase(Locale.ROOT), sent.id()));
+  }
+
+  /** By their names, the digests of the event's fields that the other has otherwise. */
+  private static SortedMap<String, String> onlyIn(Event event, Event other) {
+    // An event with no table is no copy of an exported one, so the tags that it lacks say nothing.
+    List<RowFields.Field> fields =
+        event.details().tags().containsKey(Tags.TABLE)
+            ? RowFields.in(event, other)
+            : RowFields.in(event);
+    SortedMap<String, String> own = new TreeMap<>();
+    for (RowFields.Field field : fields) {
+      String digest = field.digestOf(event);
+      if (!digest.equals(field.digestOf(other))) {
+        own.put(field.name(), digest);
+      }
+    }
+    if (!event.patient().equals(other.patient())) {
+      own.put(PATIENT, event.patient());
+    }
+    return own;
+  }
+
+  private static String rowIdOf(Event event, Map.Entry<String, String> field) {
+    return FormerValue.rowIdOf(event.id(), field.getKey(), field.getValue());
+  }
+
+  private static String rowIdOfWhole(Event event) {
+    return FormerValue.rowIdOf(
+        event.id(), WHOLE, event.patient() + "\n" + new RowFields(event).stored());
+  }
+}

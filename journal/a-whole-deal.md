@@ -31,8 +31,13 @@
 
 - One more entry and two more reports for each site, and the store judges the share twice.
 - After a command is killed among its pledges, what they put off waits up to 20 s. If the ledger restarts just then and one of the sites stays silent, it waits until that site is heard or retired, since the deal may have counted there.
-- A dealt load is refused until all replicas of its sites are upgraded.
+- A dealt load is refused until all replicas of its sites are upgraded. The command of 0.4.0 would not pledge, so its upload is refused. Refusing its adoption would have left half a deal at the sites that were not upgraded yet.
+
+## Under faults
+
+Two sites of three replicas and three ledger nodes took 34 dealt replacements, deltas and unloads, beside two feeds and three readers. All but three met a fault as soon as a site showed a pledge: the command, a leader, a site, the ledger or all of them were killed, a leader's disk was emptied, or the ledger was emptied and rebuilt.
+None of 84,967 complete answers had half a deal or lacked an acknowledged write, and 954 snapshots that were asked again gave the same count.
 
 ## What stays
 
-`accept-loss` gives up a restored site's share with its other writes, as it does its part of a correction. Release 0.4.0 may have left half a deal too, and its command still adopts share by share. So [what heals sites that are apart](bugs/half-saved-deal.md) stays.
+`accept-loss` gives up a restored site's share with its other writes, as it does its part of a correction. Release 0.4.0 may have left half a deal too. So [what heals sites that are apart](bugs/half-saved-deal.md) stays.

@@ -57,10 +57,9 @@ record DataSetLoad(
     String replaced = options.insteadOf();
     // Asking each site finds a wrong name or token before the long read.
     SiteSource.State first =
-        sites.stream()
-            .map(site -> new SiteSource(client, site, source).state())
-            .toList()
-            .getFirst();
+        deal
+            ? Deals.statesAt(client, sites, source).firstEntry().getValue()
+            : new SiteSource(client, sites.getFirst(), source).state();
     var remembered =
         new RememberedIds(keptFolder, new SiteSource(client, sites.getFirst(), source), err);
     PatientIds said = deal ? PatientIds.NETWORK : options.idsOf(remembered);

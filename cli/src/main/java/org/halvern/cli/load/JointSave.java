@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -198,7 +197,7 @@ final class JointSave {
   /** Returns false if a site would not, so that all shares must be sent again. */
   private boolean pledgeAll() {
     try {
-      pledge(held.values());
+      Deals.pledge(held.values());
       return true;
     } catch (Refusal refusal) {
       // Such a site has dropped its share, so the deal can never be whole.
@@ -209,18 +208,6 @@ final class JointSave {
       lastObstacle = String.valueOf(refusal.getMessage());
       dropAll();
       return false;
-    }
-  }
-
-  /** Makes the loads of several sites count together or not at all. A lone one needs nothing. */
-  static void pledge(Collection<HeldLoad> loads) {
-    if (loads.size() > 1) {
-      List<HeldLoad> all = loads.stream().sorted(Comparator.comparing(HeldLoad::site)).toList();
-      List<String> sites = all.stream().map(HeldLoad::site).toList();
-      long deal = SiteSource.newChangeId();
-      // A site has one pledge at a time, so two deals must queue at the same one.
-      all.getFirst().pledge(deal, sites);
-      atEach(all.subList(1, all.size()), CALLS_AT_ONCE, _ -> {}, load -> load.pledge(deal, sites));
     }
   }
 

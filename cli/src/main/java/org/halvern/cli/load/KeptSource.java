@@ -60,6 +60,7 @@ final class KeptSource implements Closeable {
   private final Map<String, String> notes = new LinkedHashMap<>();
   private Map<String, String> lastNotes = Map.of();
   private @Nullable RowStore store;
+  private final Set<String> formerSites = new TreeSet<>();
   private boolean mayCount;
   private boolean forgetsVisits;
   private List<String> restored = List.of();
@@ -205,6 +206,9 @@ final class KeptSource implements Closeable {
 
   /** The load takes the place of that source, without its kept rows. After {@link #begin}. */
   void noteReplaced(State source) {
+    if (isDealt()) {
+      formerSites.addAll(source.dealtTo());
+    }
     forgetsVisits |=
         ChangeIds.mayHaveVisitKinds(source.change())
             && !ChangeIds.mayHaveVisitKinds(store().change());
@@ -243,6 +247,7 @@ final class KeptSource implements Closeable {
               .formatted(path));
     }
     Set<String> gone = sitesIn(lastNotes);
+    gone.addAll(formerSites);
     gone.addAll(sitesIn(requireNonNullElse(store().replacedNotes(), Map.of())));
     sites.keySet().forEach(site -> gone.remove(site.site()));
     for (String site : gone) {

@@ -3,6 +3,7 @@ package org.halvern.cli.load;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -65,12 +66,12 @@ public final class UnloadCommand extends HalvernCommand {
   }
 
   private void unloadShares(HalvernClient client) throws IOException {
+    List<String> sites = cluster.config().sites().stream().sorted().toList();
     List<SiteSource> shares =
-        cluster.config().sites().stream()
-            .sorted()
-            .map(name -> new SiteSource(client, name, source))
-            .filter(share -> share.state().generation() > 0)
-            .toList();
+        List.copyOf(
+            Maps.filterValues(
+                    Deals.statesAt(client, sites, source), state -> state.generation() > 0)
+                .keySet());
     if (shares.isEmpty()) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "no site has a source \"" + source + "\"");
     }
@@ -79,7 +80,7 @@ public final class UnloadCommand extends HalvernCommand {
     try {
       JointSave.atEach(
           shares, JointSave.CALLS_AT_ONCE, _ -> {}, share -> held.put(share, share.holdUnload()));
-      JointSave.pledge(held.values());
+      Deals.pledge(held.values());
       held.forEach((share, load) -> saved.put(share, load.adopt()));
     } catch (Refusal refusal) {
       held.values().forEach(HeldLoad::drop);

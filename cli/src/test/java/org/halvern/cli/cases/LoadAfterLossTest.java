@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.halvern.cli.TestCluster;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loading folder knows more than a restored site, and less than a retired one did. */
 final class LoadAfterLossTest {
@@ -48,6 +51,31 @@ final class LoadAfterLossTest {
       sites.load(sites.omop("4,p4,4"), "--source", "other", "--add").succeeded();
       assertThat(sites.with(POTASSIUM))
           .containsExactly("local:a:p1 7.0", "local:a:p2 5.0", "local:a:p3 3.0", "local:a:p4 4.0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOtherSitesRememberARetiredOneWhenTheFolderIsLost(boolean isUnloaded) throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());
+      sites.run("load", "--deal", whole).succeeded();
+      sites.write("b", retraction(sites.events("b").getFirst()));
+      assertThat(sites.load(whole, "--replace").expect(2).err()).doesNotContain("which has left");
+      if (isUnloaded) {
+        sites.run("unload", "--deal", "--source", "omop").succeeded();
+      }
+      sites.retire("b");
+      TestCluster.delete(sites.clusterFolder().resolve("sources"));
+
+      assertThat(
+              List.of(
+                  sites.run("load", "--deal", whole, "--replace"),
+                  sites.run("load", "--deal", whole, "--source", "new", "--instead-of", "omop")))
+          .allSatisfy(load -> assertThat(load.expect(2).err()).contains("which has left"));
+      sites.run("load", "--deal", whole, "--replace", "--yes").succeeded();
+      TestCluster.delete(sites.clusterFolder().resolve("sources"));
+      sites.run("load", "--deal", whole, "--replace").succeeded();
     }
   }
 

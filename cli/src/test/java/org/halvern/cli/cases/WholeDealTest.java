@@ -4,14 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
 import org.halvern.cli.cases.Middleman.Request;
 import org.halvern.cli.common.ExitCode;
+import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.source.KeptRows;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Event;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +149,46 @@ final class WholeDealTest {
     sites.write("a", Hospitals.retraction(before.getFirst()));
     assertThat(sites.events())
         .containsExactlyInAnyOrderElementsOf(before.subList(1, before.size()));
+  }
+
+  @Test
+  void aLayoutThatLacksASiteDealsNothing() throws IOException {
+    Path own = sites.clusterFolder();
+    Path old = Files.createDirectory(own.resolveSibling("old"));
+    Files.copy(own.resolve("cluster.yaml"), old.resolve("cluster.yaml"));
+    for (String shared : List.of("admin.token", "run")) {
+      Files.createSymbolicLink(old.resolve(shared), own.resolve(shared));
+    }
+    sites.add("c");
+    deal("--replace", 0).succeeded();
+
+    assertThat(
+            List.of(
+                Run.of("load", "--dir", old, "--deal", "--replace", "--yes", sites.omop("1,p1,1")),
+                Run.of("unload", "--dir", old, "--deal", "--source", "omop")))
+        .allSatisfy(run -> assertThat(run.expect(2).err()).contains("cluster.yaml lacks [c]"));
+    assertThat(count(ANY)).isEqualTo(PATIENTS);
+  }
+
+  @Test
+  void aCommandThatWouldNotPledgeItsSharesIsRefused() throws Exception {
+    var body = new ByteArrayOutputStream();
+    LoadOrder.PLAIN.with(KeptRows.NONE.dealt(2, Map.of())).writeTo(body);
+    new EventStreamWriter(body).finish();
+    var directory = new ClusterDirectory(sites.clusterFolder());
+    ClusterConfig config = directory.readConfig();
+    URI site = config.url(config.replicas("a").getFirst());
+    HttpRequest asInRelease04 =
+        HttpRequest.newBuilder(site.resolve("/v1/sources/new/loads?generation=0&hold"))
+            .header("Authorization", "Bearer " + directory.readAdminToken())
+            .header("Content-Type", LoadOrder.MEDIA_TYPE)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
+            .build();
+
+    try (var http = HttpClient.newHttpClient()) {
+      assertThat(http.send(asInRelease04, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("Use the command of the site's release");
+    }
   }
 
   /** Site a has pledged its share. Returns the request that would pledge b's. */

@@ -1,5 +1,7 @@
 package org.halvern.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
@@ -33,6 +35,8 @@ public record SiteSource(HalvernClient client, String site, String name) {
    * @param holdsRows whether it was loaded, and not unloaded since
    * @param change the {@link KeptRows#change} of its last load, or 0
    * @param unkeptTables those whose events come from no kept rows, if it has such a change
+   * @param dealtTo the sites that its last load was dealt to, if that came after release 0.4
+   * @param network all sites of the newest snapshot; empty from release 0.4
    */
   public record State(
       long generation,
@@ -40,7 +44,9 @@ public record SiteSource(HalvernClient client, String site, String name) {
       boolean siteHasCorrections,
       boolean holdsRows,
       long change,
-      List<String> unkeptTables) {}
+      List<String> unkeptTables,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> dealtTo,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> network) {}
 
   /**
    * The version without the source, and how many live events went.
@@ -79,7 +85,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
 
   public State state() {
     return ClientJson.MAPPER.convertValue(
-        client.callSite(site, "GET", path() + "?kept", null), State.class);
+        client.callSite(site, "GET", path() + "?kept=sites", null), State.class);
   }
 
   /**
@@ -156,7 +162,8 @@ public record SiteSource(HalvernClient client, String site, String name) {
   }
 
   private HeldLoad hold(LoadOrder order, BodyWriter events, String change) {
-    return new HeldLoad(this, change, (ObjectNode) upload(order, events, change + "&hold"));
+    String hold = order.kept().dealtOver() > 1 ? "&hold=pledge" : "&hold";
+    return new HeldLoad(this, change, (ObjectNode) upload(order, events, change + hold));
   }
 
   public Unloaded unload() {

@@ -124,6 +124,7 @@ public final class SiteNode implements AutoCloseable {
             node,
             writer,
             loader,
+            ledgerClient.snapshots(),
             replica,
             settings.writeMemoryBytes(),
             largeWork,

@@ -424,7 +424,7 @@ paths:
       security: [{token: ["write:SITE"]}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: kept, in: query, schema: {type: string}, description: "Adds the last three fields, which `halvern load` needs."}
+        - {name: kept, in: query, schema: {type: string}, description: "Adds what `halvern load` needs: `holdsRows`, `change` and `unkeptTables`, and with the value `sites` the last two."}
         - {name: steps, in: query, schema: {type: integer}, description: "The `change` of a running load. Adds `steps`."}
         - {name: merged, in: query, schema: {type: string}, description: "Adds `merged`."}
       responses:
@@ -444,6 +444,8 @@ paths:
                   holdsRows: {type: boolean, description: "Whether it was loaded, and not unloaded since."}
                   change: {type: integer, description: "Names the rows that the command kept for its last load; 0 if it kept none."}
                   unkeptTables: {type: array, items: {type: string}, description: The tables whose events come from no kept rows.}
+                  dealtTo: {type: array, items: {type: string}, description: The sites that its last load was dealt to.}
+                  network: {type: array, items: {type: string}, description: The sites of the newest snapshot.}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: unloadSource
@@ -498,7 +500,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: generation, in: query, required: true, schema: {type: integer}}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
-        - {name: hold, in: query, schema: {type: string}}
+        - {name: hold, in: query, schema: {type: string}, description: "`pledge` for a share of a dealt load."}
       requestBody: {required: true, content: {application/x-halvern-load: {}}}
       responses:
         "200":

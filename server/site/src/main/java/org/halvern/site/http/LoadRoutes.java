@@ -9,6 +9,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,12 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.ledger.SiteLedger;
+import org.halvern.ledger.Snapshots;
 import org.halvern.model.Background;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
@@ -53,6 +57,7 @@ final class LoadRoutes {
   private static final long MAX_LEFT_ROWS_BYTES = 4 << 20;
 
   private static final long MAX_SITES_BYTES = 64 << 10;
+  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
 
   private interface Upload<T> {
     T save(InputStream body) throws IOException;
@@ -61,14 +66,20 @@ final class LoadRoutes {
   private final NodeContext node;
   private final String site;
   private final BulkLoader loader;
+  private final Snapshots snapshots;
   private final Supplier<FormerSpellings> spellings;
   private final LongJobs loads;
 
   LoadRoutes(
-      NodeContext node, BulkLoader loader, Supplier<FormerSpellings> spellings, int loadsAtOnce) {
+      NodeContext node,
+      BulkLoader loader,
+      Snapshots snapshots,
+      Supplier<FormerSpellings> spellings,
+      int loadsAtOnce) {
     this.node = node;
     this.site = node.self().requireSite();
     this.loader = loader;
+    this.snapshots = snapshots;
     this.spellings = spellings;
     this.loads = new LongJobs(node.scheduler().background(), "load", loadsAtOnce);
   }
@@ -165,6 +176,13 @@ final class LoadRoutes {
     if (request.queryParam("merged") != null) {
       state.put("merged", loader.mergedRecords());
     }
+    // The command of release 0.4 fails on fields that it does not know.
+    if ("sites".equals(request.queryParam("kept"))) {
+      Snapshot newest =
+          Deadline.after(LEDGER_TIMEOUT)
+              .await(snapshots.peek(LEDGER_TIMEOUT), "the ledger does not answer");
+      state.put("dealtTo", source.getDealtToList()).put("network", newest.sites().keySet());
+    }
     Json.send(request, 200, state.buildOrThrow());
   }
 
@@ -184,6 +202,11 @@ final class LoadRoutes {
             LoadOrder.MEDIA_TYPE,
             body -> {
               LoadOrder order = LoadOrder.read(body);
+              if (order.kept().dealtOver() > 1 && !"pledge".equals(request.queryParam("hold"))) {
+                throw new Refusal(
+                    Refusal.Kind.BAD_INPUT,
+                    "this command would save a dealt load site by site. Use the command of the site's release");
+              }
               try (var decoders = Background.current().pool("decode-load", Difference.LANES)) {
                 EventSource sent = new EventStreamReader(body, decoders, 3 * Difference.LANES - 2);
                 boolean isFile = order.kind() == LoadOrder.Kind.EVENTS;

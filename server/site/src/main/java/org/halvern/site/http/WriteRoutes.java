@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.halvern.formats.FormerReadings;
+import org.halvern.ledger.Snapshots;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -54,6 +55,7 @@ public final class WriteRoutes {
       NodeContext node,
       EventWriter writer,
       BulkLoader loader,
+      Snapshots snapshots,
       Replica replica,
       long memoryBytes,
       MemoryBudget largeWork,
@@ -68,7 +70,7 @@ public final class WriteRoutes {
                 "this replica is overloaded with writes; send the same request again shortly",
                 Optional.empty())
             .within(largeWork);
-    this.loads = new LoadRoutes(node, loader, writer::formerSpellings, loadsAtOnce);
+    this.loads = new LoadRoutes(node, loader, snapshots, writer::formerSpellings, loadsAtOnce);
   }
 
   public void serve() {

@@ -355,6 +355,7 @@ public final class Contents {
     if (outcome.isPresent() && outcome.get().getState() == RELEASED) {
       withdrawals().noteLoad(stamp, stamp);
       var _ = adoptLessErased(stamp, share.getLoadId(), keptOut);
+      sources.noteDealt(share.getChange().getSource(), outcome.get().getSitesList());
     } else if (outcome.isPresent()) {
       loads.drop(share.getLoadId());
     }

@@ -189,6 +189,7 @@ public final class Sources {
               .setBesideLegacy(change.getBesideLegacy())
               .setKeptChange(change.getKeptChange())
               .setIsShare(change.getIsShare())
+              .clearDealtTo()
               .clearUnkeptTables()
               .addAllUnkeptTables(change.getUnkeptTablesList())
               .setReadAnew(leavesNoEarlierRows(change))
@@ -214,6 +215,12 @@ public final class Sources {
             || (change.getKeptChange() != 0 && change.getUnkeptTablesCount() == 0);
     // No earlier release had the log judge a load's rows.
     return change.getJudgesRows() && (replacesAll || !isOfEarlierRelease(get(change.getSource())));
+  }
+
+  void noteDealt(String name, List<String> sites) {
+    if (holdsRows(get(name))) {
+      sources.put(name, get(name).toBuilder().addAllDealtTo(sites).build());
+    }
   }
 
   void noteHeld(long stamp, Collection<String> names) {
@@ -251,6 +258,7 @@ public final class Sources {
             .setEmptiedAt(stamp)
             .setIds(keepsIds ? before.getIds() : PatientIdsChoice.PATIENT_IDS_UNSAID)
             .setIsShare(before.getIsShare()) // The other sites may still have theirs.
+            .addAllDealtTo(before.getDealtToList())
             .addAllFormerNames(before.getFormerNamesList());
     // A replica that is behind still needs the last erasure that was logged, but none before it.
     long logged = lastEmptiedBy(before, emptiedThrough);

@@ -1,0 +1,55 @@
+package org.halvern.cli.load;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.HeldLoad;
+import org.halvern.client.SiteSource;
+import org.halvern.model.Refusal;
+
+/** What makes a load or unload count at every site of the network at once. */
+final class Deals {
+  private Deals() {}
+
+  /** Refuses unless these are all of the network's sites, and each can pledge. */
+  static SequencedMap<SiteSource, SiteSource.State> statesAt(
+      HalvernClient client, List<String> sites, String source) {
+    SequencedMap<SiteSource, SiteSource.State> states = new LinkedHashMap<>();
+    for (String site : sites) {
+      var share = new SiteSource(client, site, source);
+      SiteSource.State state = share.state();
+      List<String> lacking =
+          state.network().stream().filter(name -> !sites.contains(name)).toList();
+      if (state.network().isEmpty()) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT, "--deal needs site %s to be upgraded first".formatted(site));
+      } else if (!lacking.isEmpty()) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "--deal needs every site of the network, and this folder's cluster.yaml lacks %s. Copy the current one here"
+                .formatted(lacking));
+      }
+      states.put(share, state);
+    }
+    return states;
+  }
+
+  /** Makes the loads of several sites count together or not at all. A lone one needs nothing. */
+  static void pledge(Collection<HeldLoad> loads) {
+    if (loads.size() > 1) {
+      List<HeldLoad> all = loads.stream().sorted(Comparator.comparing(HeldLoad::site)).toList();
+      List<String> sites = all.stream().map(HeldLoad::site).toList();
+      long deal = SiteSource.newChangeId();
+      // A site has one pledge at a time, so two deals must queue at the same one.
+      all.getFirst().pledge(deal, sites);
+      JointSave.atEach(
+          all.subList(1, all.size()),
+          JointSave.CALLS_AT_ONCE,
+          _ -> {},
+          load -> load.pledge(deal, sites));
+    }
+  }
+}

@@ -51,19 +51,30 @@ class Outages:
         return not limping and self.has_majority(group, start, end)
 
     def may_be_unconfirmed(self, site: str, start: float, end: float) -> bool:
-        """True if most ledger nodes may have restarted, and most of the site's replicas may not have met them since."""
+        """True if most ledger nodes may have restarted, and the site may not have met them since.
+
+        It takes most of its replicas that have kept running, or else all.
+        """
         if site not in self.groups:
             return False
         returns = [excused_until(fault) + 0.001 for fault in self.touching(self.groups[site], -inf, end)]
 
-        def has_met(since: float) -> bool:
+        def has_met(restart: Fault) -> bool:
+            since = excused_until(restart)
             moments = (time for time in [since, *returns] if since <= time < start - PING_SECONDS)
-            return any(self.has_majority(site, time, time + PING_SECONDS) for time in moments)
+            return any(self._can_confirm(site, restart.start, time) for time in moments)
 
         return not all(
-            self.has_majority("ledger", fault.start, min(end, excused_until(fault))) or has_met(excused_until(fault))
+            self.has_majority("ledger", fault.start, min(end, excused_until(fault))) or has_met(fault)
             for fault in self.touching(self.groups["ledger"], -inf, end)
         )
+
+    def _can_confirm(self, site: str, restart: float, time: float) -> bool:
+        nodes = self.groups[site]
+        sound = [node for node in nodes if self.sound(node, time, time + PING_SECONDS)]
+        faults = self.touching(sound, restart - PING_SECONDS, time)
+        stopped = {node for fault in faults if not _KEEPS_PROCESSES.search(fault.kind) for node in fault.nodes}
+        return sound == nodes or 2 * len(set(sound) - stopped) > len(nodes)
 
     def _ledger_breaks(self, end: float) -> list[float]:
         return [

@@ -214,6 +214,7 @@ final class Witnessing {
     return complete(
         testimony
             .setMayHaveForgotten(mayHaveForgotten)
+            .setKnowsFloor(hasHeardFloor)
             .setRestoreId(restoreId)
             .setWithdrawals(withdrawals.getAsLong())
             .addAllMentions(Mentions.in(node.cluster(), remembered)));

@@ -37,6 +37,41 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveryTest extends ThreeSites {
   private static final long EPOCH = 1L << 40;
 
+  /** Both holders of the write's mark went back. It looks like a power cut during that write. */
+  @Test
+  @KnownBug("a snapshot that lacks the write")
+  void aSnapshotFromTheDoubtIsNotFinishedWithoutAWriteThatHasLostItsMarks() {
+    a.write();
+    Path copy = ledger.copy();
+    long due = a.write().position();
+    ledger.rollBackTo(copy);
+    Review.Builder review = Review.newBuilder().addAllConfirmedSites(List.of("a", "b", "c"));
+    ledger.review(review.clone().setAfterRestart(true).putDueThrough("a", due));
+    String id = ledger.newest().id();
+
+    a.report();
+    ledger.review(review);
+
+    assertThat(ledger.snapshots.find(id, Ledger.TIMEOUT).join().goneSites())
+        .as("the missing sites of a snapshot that lacks the write")
+        .contains("a");
+  }
+
+  @Test
+  void aSiteWhoseLeaderIsAheadIsMissingUntilItHasReported() {
+    a.write();
+    long due = newest(a).position() + 1;
+    Review.Builder review = Review.newBuilder().addAllConfirmedSites(List.of("a", "b", "c"));
+    ledger.review(review.clone().setAfterRestart(true).putDueThrough("a", due));
+    ledger.review(review);
+    assertThat(ledger.admin.overview().getDoubts().getDoubtedFromMap()).containsOnlyKeys("a");
+
+    a.write();
+    ledger.review(review.putDueThrough("a", due + 9));
+
+    assertThat(ledger.admin.overview().getDoubts().getDoubtedFromMap()).isEmpty();
+  }
+
   @Test
   void afterARestartASiteIsMissingUntilItIsConfirmed() {
     Stream.of(a, b, c).forEach(SiteLog::write);

@@ -1,5 +1,6 @@
 package org.halvern.site;
 
+import org.halvern.node.Problem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -208,7 +209,8 @@ public final class SiteNode implements AutoCloseable {
    */
   private Testimony.Builder testimony() {
     boolean serving = replica.isServing();
-    return progress()
+    boolean leads = replica.isLeader();
+    Testimony.Builder said = progress()
         .map(
             applied ->
                 Testimony.newBuilder()
@@ -220,6 +222,18 @@ public final class SiteNode implements AutoCloseable {
                             : 0)
                     .setHasOldEntries(applied.position() > 0 && !state.contents().isUpgraded()))
         .orElseGet(Testimony::newBuilder);
+    if (said.getEnrolment().getLedgerId() == 0) {
+      return said;
+    }
+    return leads
+        ? said.setLeadsAt(state.contents().reportable().position())
+        : said.setNeedsLeader(!hasLostData());
+  }
+
+  /** Such a group elects nobody until an admin acts. */
+  private boolean hasLostData() {
+    return replica.status().problems().stream()
+        .anyMatch(problem -> problem.cause() == Problem.Cause.DATA_LOST);
   }
 
   private Optional<SiteReport> progress() {

@@ -1,5 +1,6 @@
 package org.halvern.ledger.server;
 
+import java.util.OptionalLong;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
@@ -38,12 +39,41 @@ record HeardReplicas(
     return meetEveryQuorum(site, names(site));
   }
 
+  /** Whether no replica can hold a write that these overlook. See journal/hearing-every-replica.md. */
+  boolean confirm(String site, Set<String> vouching) {
+    return mostKnowFloor(site, vouching)
+        || (speakFor(site, vouching) && areAllUp(site) && !awaitLeader(site));
+  }
+
+  boolean mostKnowFloor(String site, Set<String> vouching) {
+    return speakFor(
+        site,
+        saying(
+            of(site),
+            vouching,
+            said -> said.hasKnowsFloor() ? said.getKnowsFloor() : !said.getMayHaveForgotten()));
+  }
+
+  /** How far the site must report to cover what any replica holds, if marks cannot show that. */
+  OptionalLong leadersPosition(String site) {
+    return of(site).values().stream()
+        .filter(said -> said.hasLeadsAt() && cluster.replicas(site).size() > 1)
+        .mapToLong(Testimony::getLeadsAt)
+        .max();
+  }
+
+  private boolean awaitLeader(String site) {
+    return cluster.replicas(site).size() > 1
+        && leadersPosition(site).isEmpty()
+        && of(site).values().stream().anyMatch(Testimony::getNeedsLeader);
+  }
+
   /**
    * Whether those of them that vouch meet every majority that may have acknowledged a write. Added
    * replicas need only answer, since they cannot serve before their site is confirmed and has a
    * leader.
    */
-  boolean confirm(String site, Set<String> vouching) {
+  private boolean speakFor(String site, Set<String> vouching) {
     return meetEveryQuorum(site, vouching)
         || (areMost(site, names(site))
             && seats(site).filter(all -> all.isQuorum(vouching)).isPresent());
@@ -51,12 +81,16 @@ record HeardReplicas(
 
   /** The sites that are confirmed by just those vouching replicas which say so. */
   Set<String> sitesThatSay(Set<String> vouching, Predicate<Testimony> claim) {
-    Set<String> saying =
-        Maps.filterValues(heard, claim::test).keySet().stream()
-            .map(NodeConfig::name)
-            .filter(vouching::contains)
-            .collect(toSet());
-    return cluster.sites().stream().filter(site -> confirm(site, saying)).collect(toSet());
+    Set<String> saying = saying(heard, vouching, claim);
+    return cluster.sites().stream().filter(site -> speakFor(site, saying)).collect(toSet());
+  }
+
+  private static Set<String> saying(
+      Map<NodeConfig, Testimony> nodes, Set<String> vouching, Predicate<Testimony> claim) {
+    return Maps.filterValues(nodes, claim::test).keySet().stream()
+        .map(NodeConfig::name)
+        .filter(vouching::contains)
+        .collect(toSet());
   }
 
   /** What to start so that a restarted ledger, which these sites hold up, can elect. */
@@ -73,7 +107,7 @@ record HeardReplicas(
         + (silentLedgerNodes.isEmpty() ? "" : "; start " + String.join(", ", silentLedgerNodes));
   }
 
-  private boolean areAllUp(String site) {
+  boolean areAllUp(String site) {
     return heard.keySet().containsAll(cluster.replicas(site));
   }
 

@@ -97,7 +97,7 @@ record LedgerStatus(
               Problem.Effect.STOPS_QUERIES,
               "the sites "
                   + silent
-                  + " are missing until the ledger, which has restarted or was rebuilt, hears from most of their replicas"));
+                  + " are missing until the ledger, which has restarted or was rebuilt, hears from most of their replicas, or from all if those have restarted too. One whose disk is gone may start on an empty folder, which gives up what only it held"));
     }
   }
 

@@ -259,8 +259,14 @@ final class Reviewer implements AutoCloseable {
           }
         });
     HeardReplicas replicas = new HeardReplicas(cluster, heard, machine::replicasOf);
+    Set<String> fresh = replicas.sitesThatSay(vouching, this::isOfNewNetwork);
     List<String> confirmed =
-        cluster.sites().stream().filter(site -> replicas.confirm(site, vouching)).sorted().toList();
+        cluster.sites().stream().filter(site -> fresh.contains(site) || replicas.confirm(site, vouching)).sorted().toList();
+    for (String site : confirmed) {
+      if (doubts.containsDueThrough(site) || !replicas.mostKnowFloor(site, vouching)) {
+        replicas.leadersPosition(site).ifPresent(position -> review.putDueThrough(site, position));
+      }
+    }
     Set<String> witnessing =
         new TreeSet<>(afterRestart ? List.of() : doubts.getVouchingSitesList());
     witnessing.addAll(replicas.sitesThatSay(vouching, this::remembersAll));
@@ -280,9 +286,10 @@ final class Reviewer implements AutoCloseable {
       differing.addAll(doubts.getDifferingSitesList());
     }
     long list = machine.sealedWithdrawals();
-    differing.removeAll(
+    Set<String> agreeing =
         replicas.sitesThatSay(
-            vouching, said -> said.getWithdrawals() == 0 || said.getWithdrawals() == list));
+            vouching, said -> said.getWithdrawals() == 0 || said.getWithdrawals() == list);
+    differing.removeIf(site -> agreeing.contains(site) && replicas.areAllUp(site));
     differing.removeIf(site -> machine.isRetired(site) || !counts(site, cluster, expected));
 
     return review
@@ -299,12 +306,15 @@ final class Reviewer implements AutoCloseable {
         .build();
   }
 
-  /** A new network has only sites that have never reported, and nothing to forget. */
   private boolean remembersAll(Testimony said) {
-    return !said.getMayHaveForgotten()
-        || (machine.wasFoundedByThisProcess()
-            && said.getEnrolment().getLedgerId() == 0
-            && !said.getHasOldEntries());
+    return !said.getMayHaveForgotten() || isOfNewNetwork(said);
+  }
+
+  /** A new network has only sites that have never reported, and nothing to forget. */
+  private boolean isOfNewNetwork(Testimony said) {
+    return said.getEnrolment().getLedgerId() == 0
+        && !said.getHasOldEntries()
+        && machine.wasFoundedByThisProcess();
   }
 
   /** Returns once this replica has applied the command. */

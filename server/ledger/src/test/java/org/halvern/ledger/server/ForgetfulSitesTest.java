@@ -71,7 +71,6 @@ class ForgetfulSitesTest {
   }
 
   @Test
-  @KnownBug("the silent replica may be the last to know of a withdrawal")
   void afterAFullStopEveryReplicaIsHeard() throws IOException {
     try (var cluster = new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
       List<String> restarted = Stream.concat(Stream.of("a-1", "a-3"), LEDGERS.stream()).toList();
@@ -80,11 +79,30 @@ class ForgetfulSitesTest {
       for (String node : restarted) {
         cluster.restart(node);
       }
+      await(() -> missingSites(cluster).isObject());
+
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").body())
+          .as("the silent replica may be the last to know of a revocation")
+          .contains("trusts issued tokens once");
+      assertThat(isInDoubt(cluster)).isTrue();
+
+      cluster.restart("a-2");
+      await(() -> !isInDoubt(cluster));
+    }
+  }
+
+  @Test
+  void soIsEveryReplicaOfTheFewSitesThatKeptRunning() throws IOException {
+    try (var cluster = new LedgerCluster(folder, List.of("a", "b", "c"), 3, LedgerNode.Timing.PROMISED)) {
+      List.of("a-1", "a-3").forEach(node -> cluster.client(node).learnFloor());
+      cluster.stop("a-2");
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
       await(() -> missingSites(cluster).toString().equals("{}"));
 
-      assertThat(isInDoubt(cluster))
-          .as("the silent replica may be the last to know of a withdrawal")
-          .isTrue();
+      assertThat(isInDoubt(cluster)).isTrue();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.halvern.ledger.server;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
@@ -24,7 +25,6 @@ class HeardReplicasTest {
 
   /** One may have lagged and the other gone back with the ledger, so only the third has a write. */
   @Test
-  @KnownBug("the site is confirmed without its silent replica")
   void twoReplicasThatHaveRestartedDoNotConfirmTheirSite() throws IOException {
     ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 1, 1);
     Testimony restarted = Testimony.newBuilder().setCounts(true).setMayHaveForgotten(true).build();
@@ -37,6 +37,23 @@ class HeardReplicasTest {
     assertThat(heard.confirm("a", Set.of("a-1", "a-2")))
         .as("the site is confirmed without its silent replica")
         .isFalse();
+  }
+
+  /** One may hold a write without its mark, which only an election brings to light. */
+  @Test
+  void threeThatHaveRestartedConfirmItOnceOneLeads() throws IOException {
+    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 1, 1);
+    Testimony restarted =
+        Testimony.newBuilder().setCounts(true).setKnowsFloor(false).setNeedsLeader(true).build();
+    var said = new HashMap<>(Maps.toMap(cluster.replicas("a"), _ -> restarted));
+    HeardReplicas heard = new HeardReplicas(cluster, said, _ -> List.of());
+    Set<String> all = Set.of("a-1", "a-2", "a-3");
+    assertThat(heard.confirm("a", all)).isFalse();
+
+    said.put(cluster.replicas("a").getFirst(), restarted.toBuilder().setLeadsAt(7).build());
+
+    assertThat(heard.confirm("a", all)).isTrue();
+    assertThat(heard.leadersPosition("a")).hasValue(7);
   }
 
   @Test

@@ -20,7 +20,8 @@ def check_audit_trail(history: History) -> Iterator[Finding]:
     earlier = AuditTrail(-inf, [])
     for trail in history.all(AuditTrail):
         numbers = sorted(number for number, _, _ in trail.entries)
-        skips = sum(number > before + 1 for before, number in pairwise([0, *numbers]))
+        restarts = {number for number, act, _ in trail.entries if act == "ledger-restarted"}
+        skips = sum(number > before + 1 and number not in restarts for before, number in pairwise([0, *numbers]))
         if len(set(numbers)) < len(numbers) or skips > len(trail.gaps):
             yield Finding(
                 "audited", trail.time, "the numbers of the trail have repeats, or gaps that it does not explain"

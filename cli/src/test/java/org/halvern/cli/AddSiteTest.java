@@ -31,7 +31,10 @@ class AddSiteTest {
   @Test
   void aNodeThatWasStoppedStaysStopped() throws Exception {
     CLUSTER.run("down", "--node", "a-1").succeeded();
-    CLUSTER.run("add-site", "--site", "b").succeeded();
+    assertThat(CLUSTER.run("add-site", "--site", "b").expect(1).err()).contains("most other sites");
     assertThat(CLUSTER.run("status").out()).containsPattern("a-1 +site +stopped");
+
+    CLUSTER.run("up").succeeded();
+    CLUSTER.run("add-site", "--site", "b").succeeded();
   }
 }

@@ -77,9 +77,10 @@ final class HighestSeen {
     }
   }
 
-  synchronized void sync() {
+  /** Returns whether the mark is now on disk. */
+  synchronized boolean sync() {
     if (seen.equals(saved)) {
-      return;
+      return true;
     }
     ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES - Integer.BYTES).putInt(FORMAT);
     bytes
@@ -104,5 +105,6 @@ final class HighestSeen {
       }
       failing = true;
     }
+    return !failing;
   }
 }

@@ -60,6 +60,10 @@ final class RememberedSites {
     return Set.copyOf(names);
   }
 
+  synchronized boolean isSaved() {
+    return names.equals(saved);
+  }
+
   /** Those that the last roster lacked. */
   List<String> unlisted() {
     return unlisted;

@@ -143,7 +143,8 @@ final class Witnessing {
         trusted && !command.hasFloor() ? Optional.of(new Telling(mark)) : Optional.empty();
     seen.raise(mark);
     if (atSite) {
-      seen.sync();
+      boolean isSaved = seen.sync();
+      telling.ifPresent(told -> told.count(node.self(), isSaved));
     }
     if (hasFloor) {
       hasHeardFloor = true;
@@ -187,9 +188,15 @@ final class Witnessing {
     return hasHeardFloor;
   }
 
-  /** Nodes other than site replicas write their marks to disk only when this is called. */
+  /** Nodes other than site replicas write their marks to disk only when this is called. It refuses if that fails. */
   void sync() {
-    seen.sync();
+    requireSaved(seen.sync() && sites.isSaved());
+  }
+
+  private static void requireSaved(boolean isSaved) {
+    if (!isSaved) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it cannot write what it knows of the ledger");
+    }
   }
 
   void countBy(Supplier<Seating> seating) {
@@ -282,7 +289,7 @@ final class Witnessing {
     private final List<NodeConfig> siblings = OtherReplicas.of(node);
     private final Seating seats = seating.get();
     private final Set<String> first = quickest;
-    private final Set<String> synced = withSelf(List.of());
+    private final Set<String> synced = new HashSet<>();
     private final Set<String> notFailed = withSelf(siblings);
     private final CompletableFuture<Set<String>> majority = new CompletableFuture<>();
 
@@ -337,7 +344,7 @@ final class Witnessing {
   private Seen hear(Seen mark, RpcCall call) {
     OtherReplicas.require(node, call);
     seen.raise(mark);
-    seen.sync();
+    requireSaved(seen.sync());
     return seen.get();
   }
 }

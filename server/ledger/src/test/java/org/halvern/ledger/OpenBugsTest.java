@@ -14,32 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** Known issues of the state machine after rollbacks, losses and erasures. */
 class OpenBugsTest extends ThreeSites {
-  /** Nothing shows this afterwards, so a fix must hold the write back until other sites know. */
-  @Test
-  @KnownBug("the sites that acknowledged writes")
-  void aRollbackDoesNotForgetAnAddedSite() {
-    Path copy = ledger.copy();
-    ledger.admin.addSite("admin", "d");
-    ledger.site("d").write();
-
-    ledger.rollBackTo(copy);
-    restartHearing("a", "b", "c");
-
-    assertThat(ledger.newest().sites()).as("the sites that acknowledged writes").containsKey("d");
-  }
-
-  @Test
-  @KnownBug("the number of the next audit entry")
-  void aRollbackGivesNoAuditNumberTwice() {
-    Path copy = ledger.copy();
-    long lost = numberOfNewEntry();
-
-    ledger.rollBackTo(copy);
-    ledger.review(Review.newBuilder().setAfterRestart(true).setLostEntries(true));
-
-    assertThat(numberOfNewEntry()).as("the number of the next audit entry").isGreaterThan(lost);
-  }
-
   @Test
   @KnownBug("the names that the ledger keeps")
   void anErasureTakesThePseudonymThatARetiredSiteKnew() {
@@ -81,24 +55,6 @@ class OpenBugsTest extends ThreeSites {
     assertThat(find(lost).snapshot().hasUnknownSites())
         .as("the snapshot has lost its upper bound")
         .isFalse();
-  }
-
-  private long numberOfNewEntry() {
-    ledger.admin.pin("admin", ledger.newest().id(), "");
-    return ledger
-        .audit
-        .read("", ReadAudit.newBuilder().setLimit(1).build())
-        .getEntries(0)
-        .getNumber();
-  }
-
-  /** These have restarted too, so none of them vouches for the ledger. */
-  private void restartHearing(String... sites) {
-    ledger.review(
-        Review.newBuilder()
-            .setAfterRestart(true)
-            .addAllConfirmedSites(List.of(sites))
-            .setWitnessed(false));
   }
 
   private Snapshots.Found find(String id) {

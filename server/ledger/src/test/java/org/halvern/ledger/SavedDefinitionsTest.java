@@ -1,5 +1,7 @@
 package org.halvern.ledger;
 
+import org.halvern.ledger.wire.Definition;
+import org.halvern.ledger.wire.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +83,16 @@ class SavedDefinitionsTest extends ThreeSites {
     b.report();
     assertThat(List.of(save("x", "kept"), save("x", "other"), save("y", "other")))
         .hasToString("[x@1, x@10001, y@10001]");
+  }
+
+  @Test
+  void aReservedVersionIsUnreadableAndGoesToNoOtherText() {
+    Definition.Builder draft = Definition.newBuilder().setName("x").setQuery("reserved").setWho("ada");
+    ledger.call(Command.newBuilder().setReserveDefinition(draft));
+    ledger.restartFromCheckpoint();
+
+    assertThat(definitions().newest("x")).isEmpty();
+    assertThat(save("x", "other")).hasToString("x@2");
   }
 
   private SavedDefinitions definitions() {

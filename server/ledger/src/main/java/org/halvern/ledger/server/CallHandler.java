@@ -1,5 +1,8 @@
 package org.halvern.ledger.server;
 
+import org.halvern.model.ErrorCode;
+import org.halvern.ledger.wire.Refused;
+import org.halvern.ledger.wire.Definition;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,32 +78,75 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "it is starting or catching up");
     }
     requireHeld(request.getSeen(), call.caller(), leads);
-    Reply.Builder reply = Reply.newBuilder();
-    if (LedgerState.readsImmutable(command)) {
-      reply.setResult(read(command));
-    } else {
-      CompletableFuture<CommandQueue.Committed> outcome =
-          (leads ? own : relayed).submit(withTurnChecked(command));
-      try {
-        CommandQueue.Committed committed =
-            outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
-        reply.setResult(committed.result()).setSeen(machine.seal(committed.mark()));
-      } catch (TimeoutException e) {
-        outcome.cancel(false);
-        throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");
-      }
-    }
+    Reply.Builder reply = answer(command, leads ? own : relayed, call);
     Roster roster = machine.roster();
     if (roster.getDigest() != request.getRoster()) {
       reply.setRoster(roster);
     }
-    if (reply.getResult().hasDefinition()) {
-      // A ledger that forgot this unnoticed would give its number to another text.
-      var _ = witnesses.tell(SiteWitness.TIMEOUT);
-    }
     return reply
         .setLeader(leads ? node.self().name() : replica.status().leaderNode().orElse(""))
         .build();
+  }
+
+  /** Some acts must be witnessed first. See journal/witnessing-before-acting.md. */
+  private Reply.Builder answer(Command command, CommandQueue queue, RpcCall call)
+      throws InterruptedException, ExecutionException {
+    if (LedgerState.readsImmutable(command)) {
+      return Reply.newBuilder().setResult(read(command));
+    } else if (command.hasSaveDefinition()) {
+      return saveDefinition(command, queue, call);
+    } else if (command.hasReport() && machine.isJoining(command.getSite()) && !witnesses.tellMost()) {
+      return awaitingSites("site " + command.getSite() + " joins");
+    }
+    return commit(withTurnChecked(command), queue, call);
+  }
+
+  private Reply.Builder saveDefinition(Command command, CommandQueue queue, RpcCall call)
+      throws InterruptedException, ExecutionException {
+    Command.Builder save = withTurnChecked(command).toBuilder();
+    if (!replica.hasSwitched()) {
+      Reply.Builder saved = commit(save.build(), queue, call);
+      var _ = witnesses.tell(SiteWitness.TIMEOUT);
+      return saved;
+    }
+    Command.Builder reserve = Command.newBuilder().setReserveDefinition(command.getSaveDefinition());
+    if (!command.getRequestId().isEmpty()) {
+      reserve.setRequestId(command.getRequestId().concat(ByteString.copyFromUtf8("reserve")));
+    }
+    Reply.Builder reserved = commit(reserve.build(), queue, call);
+    if (!reserved.getResult().hasDefinition()) {
+      return reserved;
+    }
+    Definition given = reserved.getResult().getDefinition();
+    boolean isNew = given.getWho().isEmpty();
+    if (isNew && !witnesses.tellMost()) {
+      return awaitingSites("a definition is saved");
+    }
+    save.getSaveDefinitionBuilder().setVersion(given.getVersion());
+    return commit(save.build(), queue, call);
+  }
+
+  /** It is a result, since no other ledger node would answer otherwise. */
+  private static Reply.Builder awaitingSites(String act) {
+    Refused.Builder refused =
+        Refused.newBuilder()
+            .setKind(ErrorCode.UNAVAILABLE.name())
+            .setMessage(
+                act
+                    + " only while most of the network's sites are up, so that a ledger which forgets it is found out");
+    return Reply.newBuilder().setResult(Result.newBuilder().setRefused(refused));
+  }
+
+  private Reply.Builder commit(Command command, CommandQueue queue, RpcCall call)
+      throws InterruptedException, ExecutionException {
+    CompletableFuture<CommandQueue.Committed> outcome = queue.submit(command);
+    try {
+      CommandQueue.Committed committed = outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
+      return Reply.newBuilder().setResult(committed.result()).setSeen(machine.seal(committed.mark()));
+    } catch (TimeoutException e) {
+      outcome.cancel(false);
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");
+    }
   }
 
   /** A replica that was added since its site's last report shows itself only by asking. */

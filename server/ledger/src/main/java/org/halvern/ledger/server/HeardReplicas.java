@@ -100,10 +100,8 @@ record HeardReplicas(
         up.isEmpty()
             ? "or most replicas of the sites " + awaitedSites
             : "since a former replica of the sites " + up + " may know more than the present ones";
-    return "after a restart it needs every ledger node, "
+    return "after a restart it needs every ledger node (one may start on an empty folder, which loses entries only if another's disk went back in time), "
         + need
-        + ". A node whose disk is gone may start on an empty folder, which loses entries only if"
-        + " another's disk went back in time"
         + (silentLedgerNodes.isEmpty() ? "" : "; start " + String.join(", ", silentLedgerNodes));
   }
 

@@ -198,6 +198,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return locked(() -> open().isKnown(site));
   }
 
+  boolean isJoining(String site) {
+    return locked(() -> open().isJoining(site));
+  }
+
   List<String> knownSites() {
     return locked(() -> open().knownSites());
   }

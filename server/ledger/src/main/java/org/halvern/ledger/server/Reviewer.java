@@ -1,5 +1,6 @@
 package org.halvern.ledger.server;
 
+import org.halvern.ledger.wire.AuditEntry;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Collection;
@@ -51,6 +52,7 @@ final class Reviewer implements AutoCloseable {
   private final Set<NodeConfig> suspects = ConcurrentHashMap.newKeySet();
   private final Testimonies testimonies;
   private final Thread thread;
+  private boolean hasReviewed;
   private volatile Thread follower = Thread.ofVirtual().unstarted(() -> {});
 
   Reviewer(
@@ -188,25 +190,24 @@ final class Reviewer implements AutoCloseable {
       return;
     }
     Command.Builder command = Command.newBuilder().setReview(review);
+    if (afterRestart && replica.hasSwitched() && (hasReviewed || !machine.wasFoundedByThisProcess())) {
+      command.addAudit(finding("ledger-restarted", "numbers jump here, so that none is used twice"));
+    }
     if (isNews(review, doubts)) {
       LOG.warn(
           "The ledger has forgotten what other nodes remember; run \"halvern rebuild-ledger\"");
-      command.addAudit(
-          client
-              .audit()
-              .entryFor(
-                  new Act(
-                      "ledger",
-                      "ledger-forgot",
-                      "entries before this one may be missing",
-                      List.of(),
-                      cluster.sites())));
+      command.addAudit(finding("ledger-forgot", "entries before this one may be missing"));
     }
     commit(command);
+    hasReviewed = true;
     if (machine.epoch() != review.getEpoch()) {
       // It had no effect, so it must mend no break.
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger was rebuilt during its review");
     }
+  }
+
+  private AuditEntry finding(String kind, String subject) {
+    return client.audit().entryFor(new Act("ledger", kind, subject, List.of(), node.cluster().sites()));
   }
 
   private boolean counts(String site, ClusterConfig cluster, Collection<String> expected) {

@@ -1,5 +1,7 @@
 package org.halvern.ledger.state;
 
+import org.halvern.model.SiteVersion;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.halvern.ledger.wire.ArchiveAudit;
@@ -21,6 +23,12 @@ final class AuditLog {
   private static final byte[] COUNT = KeySpace.HEAD.key("audit count");
 
   private static final byte[] ARCHIVED_THROUGH = KeySpace.HEAD.key("audit archived through");
+
+  private static final long START_OF_2026 = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final long BLIND_JUMP = 1 << 24;
+
+  /** Leaves room for entries and blind jumps before the next epoch's numbers. */
+  private static final long MOST_MILLIS = SiteVersion.EPOCH_SPAN / 4 * 3;
 
   private final Store store;
   private final BlobStore blobs;
@@ -134,6 +142,26 @@ final class AuditLog {
     store.putLong(COUNT, count);
   }
 
+  /** By the clock, since a forgotten history may have jumped from the same count. */
+  void skipPastLost(long epochStart, long timeMillis) {
+    long count = store.getLong(COUNT);
+    long millis = timeMillis - START_OF_2026;
+    boolean isUsable = epochStart + millis > count && millis < MOST_MILLIS;
+    skipTo(isUsable ? epochStart + millis : count + BLIND_JUMP);
+  }
+
+  private long lastBeforeGapAt(long unused) {
+    long[] number = {store.getLong(COUNT)};
+    store.scan(
+        KeySpace.AUDIT.key(unused),
+        KeySpace.AUDIT.end(),
+        (_, next) -> {
+          number[0] = Store.parse(next, AuditEntry.parser()).getNumber() - 1;
+          return false;
+        });
+    return Math.min(unused - 1, store.getLong(beforeGap(number[0])));
+  }
+
   private static byte[] beforeGap(long lastNumberOfGap) {
     return KeySpace.HEAD.key("audit count before gap", lastNumberOfGap);
   }
@@ -152,7 +180,7 @@ final class AuditLog {
         scanned++) {
       AuditEntry entry = store.get(KeySpace.AUDIT.key(number), AuditEntry.parser());
       if (entry == null) {
-        number = store.getLong(beforeGap(Recovery.epochStartFrom(number)));
+        number = lastBeforeGapAt(number);
         continue;
       }
       number--;

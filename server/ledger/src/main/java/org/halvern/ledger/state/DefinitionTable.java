@@ -1,5 +1,8 @@
 package org.halvern.ledger.state;
 
+import com.google.common.primitives.Longs;
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
@@ -38,20 +41,77 @@ final class DefinitionTable {
     this.store = store;
   }
 
+  /** As entries before format 7 did it. */
+  Definition saveUnreserved(Definition draft, int epoch) {
+    Definition same = newestIfSame(draft);
+    return same == null ? put(draft, takeVersion(draft, epoch, 0)) : same;
+  }
+
+  /** A retry gets the same version. See journal/witnessing-before-acting.md. */
+  Definition reserve(Definition draft, int epoch) {
+    Definition same = newestIfSame(draft);
+    if (same != null) {
+      return same;
+    }
+    byte[] lastKey = KeySpace.HEAD.key("last reserved version of " + draft.getName());
+    long version = store.getLong(lastKey);
+    if (version <= epoch * VERSIONS_PER_EPOCH || !isReserved(draft, version)) {
+      version = takeVersion(draft, epoch, version);
+      store.putLong(lastKey, version);
+      store.put(reservation(draft, version), digestOf(draft));
+    }
+    return Definition.newBuilder().setName(draft.getName()).setVersion(version).build();
+  }
+
   Definition save(Definition draft, int epoch) {
+    long version = draft.getVersion() == 0 ? reserve(draft, epoch).getVersion() : draft.getVersion();
+    Definition id = draft.toBuilder().setVersion(version).build();
+    Definition saved = store.get(key(KeySpace.DEFINITIONS, id), Definition.parser());
+    if (saved != null && hasText(saved, draft)) {
+      return saved;
+    } else if (!isReserved(draft, version)) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger has lost entries meanwhile; save it again");
+    }
+    store.delete(reservation(draft, version));
+    return put(draft, version);
+  }
+
+  private @Nullable Definition newestIfSame(Definition draft) {
     SavedDefinition.requireName(draft.getName());
     Definition newest = newest(draft.getName());
-    if (newest != null && withText(newest).getQueryBytes().equals(draft.getQueryBytes())) {
-      return newest;
-    }
+    return newest != null && hasText(newest, draft) ? newest : null;
+  }
+
+  private boolean hasText(Definition saved, Definition draft) {
+    return withText(saved).getQueryBytes().equals(draft.getQueryBytes());
+  }
+
+  private boolean isReserved(Definition draft, long version) {
+    return Arrays.equals(store.get(reservation(draft, version)), digestOf(draft));
+  }
+
+  private static byte[] reservation(Definition draft, long version) {
+    return KeySpace.HEAD.key("reserved " + draft.getName() + "@" + version);
+  }
+
+  private static byte[] digestOf(Definition draft) {
+    return Hashing.sha256().hashBytes(draft.getQueryBytes().asReadOnlyByteBuffer()).asBytes();
+  }
+
+  private long takeVersion(Definition draft, int epoch, long lastReserved) {
+    Definition newest = newest(draft.getName());
     long version =
-        Math.max(newest == null ? 0 : newest.getVersion(), epoch * VERSIONS_PER_EPOCH) + 1;
+        Longs.max(newest == null ? 0 : newest.getVersion(), lastReserved, epoch * VERSIONS_PER_EPOCH) + 1;
     if (version > (epoch + 1) * VERSIONS_PER_EPOCH) {
       throw new Refusal(
           Refusal.Kind.TOO_LARGE,
           "a name has at most %d versions; save this under another".formatted(VERSIONS_PER_EPOCH));
     }
     charge(draft.getWho(), draft.getQueryBytes().size());
+    return version;
+  }
+
+  private Definition put(Definition draft, long version) {
     Definition saved = draft.toBuilder().setVersion(version).clearQuery().build();
     store.put(key(KeySpace.DEFINITIONS, saved), saved);
     store.put(key(KeySpace.DEFINITION_TEXTS, saved), draft.getQueryBytes().toByteArray());

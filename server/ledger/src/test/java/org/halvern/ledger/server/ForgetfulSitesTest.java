@@ -107,7 +107,6 @@ class ForgetfulSitesTest {
   }
 
   @Test
-  @KnownBug("a version that no site knows of")
   void aDefinitionGetsNoVersionThatARollbackCouldGiveAgain() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
       cluster.stop("a-1");

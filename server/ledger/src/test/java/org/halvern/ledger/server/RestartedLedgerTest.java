@@ -220,7 +220,7 @@ class RestartedLedgerTest {
     }
   }
 
-  private static NodeConfig asSite(String site, String name, NodeConfig node) {
+  static NodeConfig asSite(String site, String name, NodeConfig node) {
     return new NodeConfig(
         name,
         node.role(),

@@ -31,3 +31,4 @@ A snapshot from the time of doubt can be finished once the site is confirmed. If
 
 `ForgetfulSitesTest.afterAFullStopEveryReplicaIsHeard` waited for two restarted replicas to confirm their site, which is the second bug. It now demands refused tokens too, and an end to the doubt.
 The checker's judge demanded a site once most of its replicas were back. It now does so once all are, or most that never stopped.
+`GrowingGroupsTest.aSiteGrowsWhileEverythingIsStopped` took a write after a full stop with replicas still down. It now starts those too.

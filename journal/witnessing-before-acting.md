@@ -33,3 +33,4 @@ All of this counts on witnesses' disks. A replica that failed to write a mark or
 | The marked tests of an added site and of audit numbers in `OpenBugsTest` | They drove the state machine alone, which has no witnesses or clock. `UnseenRollbackTest` rolls real ledger nodes back, with the witnesses silent. |
 | `AddSiteTest.aNodeThatWasStoppedStaysStopped` | It had a site join while the only other was down. It still demands that the node stays stopped, and now that the site joins later. |
 | The checker's count of gaps in the trail | It allows one just before `ledger-restarted`. Such a gap excuses no lost entry. |
+| `AuditArchiveTest` | It named the numbers after a restart. It now counts them from that of `ledger-restarted`. |

@@ -63,10 +63,17 @@ class AuditArchiveTest {
     CLUSTER.run("up").succeeded();
     assertThat(CLUSTER.run("audit", "--text=4").succeeded().out()).startsWith(again);
     Run atSite = CLUSTER.run("audit", "--site=a").succeeded();
-    assertThat(atSite.out().lines()).hasSize(1);
+    assertThat(atSite.out().lines()).hasSize(2);
+    assertThat(atSite.out()).contains("ledger-restarted");
+    long restart =
+        CLUSTER
+            .client()
+            .callLedger("GET", "/v1/audit?act=ledger-restarted", null)
+            .findValue("number")
+            .asLong();
     assertThat(atSite.err()).contains("up to number 3");
 
-    Path foreign = folder.resolve("audit-000000000000004-000000000000005.jsonl.gz");
+    Path foreign = folder.resolve("audit-000000000000004-%015d.jsonl.gz".formatted(restart));
     save(foreign, oldest);
     assertThat(
             CLUSTER
@@ -76,13 +83,13 @@ class AuditArchiveTest {
         .contains("holds other entries");
     Files.delete(foreign);
     assertThat(CLUSTER.run("archive-audit", "--before=2999-01-01", folder).succeeded().out())
-        .contains("entries 4 to 5");
+        .contains("entries 4 to " + restart);
     assertThat(CLUSTER.run("audit").succeeded().out().lines())
         .singleElement()
         .asString()
-        .contains("archive-audit  4 to 5");
+        .contains("archive-audit  4 to " + restart);
     CLUSTER.client().query(QueryRequest.of(once));
-    assertThat(CLUSTER.run("audit", "--text=7").succeeded().out()).startsWith(once);
+    assertThat(CLUSTER.run("audit", "--text=" + (restart + 2)).succeeded().out()).startsWith(once);
 
     Path first = folder.resolve("audit-000000000000001-000000000000003.jsonl.gz");
     assertThat(CLUSTER.run("archive-audit", folder).expect(ExitCode.FAILED).out())
@@ -92,7 +99,8 @@ class AuditArchiveTest {
         .contains("CHANGED: " + first);
     save(first, oldest);
     CLUSTER.run("archive-audit", folder).succeeded();
-    Path forgotten = folder.resolve("audit-000000000000008-000000000000009.jsonl.gz");
+    Path forgotten =
+        folder.resolve("audit-%015d-%015d.jsonl.gz".formatted(restart + 3, restart + 4));
     save(forgotten, oldest);
     assertThat(CLUSTER.run("archive-audit", folder).expect(ExitCode.FAILED).out())
         .contains("UNKNOWN TO THE LEDGER: " + forgotten);

@@ -100,7 +100,9 @@ public final class AddSiteCommand extends LedgerCommand {
       if (polls == MOST_POLLS) {
         throw new Refusal(
             Refusal.Kind.UNAVAILABLE,
-            "site " + site + " is added, and joins by itself once it and most other sites are up; see 'halvern status'");
+            "site "
+                + site
+                + " is added, and joins by itself once it and most other sites are up; see 'halvern status'");
       }
       Thread.sleep(POLL_MILLIS);
     }

@@ -188,7 +188,10 @@ final class Witnessing {
     return hasHeardFloor;
   }
 
-  /** Nodes other than site replicas write their marks to disk only when this is called. It refuses if that fails. */
+  /**
+   * Nodes other than site replicas write their marks to disk only when this is called. It refuses
+   * if that fails.
+   */
   void sync() {
     requireSaved(seen.sync() && sites.isSaved());
   }

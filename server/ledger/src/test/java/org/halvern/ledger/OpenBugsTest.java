@@ -2,12 +2,9 @@ package org.halvern.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.List;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
-import org.halvern.ledger.wire.ReadAudit;
-import org.halvern.ledger.wire.Review;
 import org.halvern.model.Withdrawals;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package org.halvern.ledger;
 
-import org.halvern.ledger.wire.Definition;
-import org.halvern.ledger.wire.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.halvern.ledger.wire.AuditEntry;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Definition;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Review;
 import org.halvern.model.Refusal;
@@ -87,7 +87,8 @@ class SavedDefinitionsTest extends ThreeSites {
 
   @Test
   void aReservedVersionIsUnreadableAndGoesToNoOtherText() {
-    Definition.Builder draft = Definition.newBuilder().setName("x").setQuery("reserved").setWho("ada");
+    Definition.Builder draft =
+        Definition.newBuilder().setName("x").setQuery("reserved").setWho("ada");
     ledger.call(Command.newBuilder().setReserveDefinition(draft));
     ledger.restartFromCheckpoint();
 

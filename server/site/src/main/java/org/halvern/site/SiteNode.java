@@ -1,6 +1,5 @@
 package org.halvern.site;
 
-import org.halvern.node.Problem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.AddressCheck;
 import org.halvern.node.NodeContext;
+import org.halvern.node.Problem;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.DiskSpace;
 import org.halvern.replication.Mark;
@@ -210,18 +210,19 @@ public final class SiteNode implements AutoCloseable {
   private Testimony.Builder testimony() {
     boolean serving = replica.isServing();
     boolean leads = replica.isLeader();
-    Testimony.Builder said = progress()
-        .map(
-            applied ->
-                Testimony.newBuilder()
-                    .setCounts(serving)
-                    .setEnrolment(applied.enrolment())
-                    .setPartsThrough(
-                        state.contents().notes().waitingCount() > 0
-                            ? state.contents().reportable().position()
-                            : 0)
-                    .setHasOldEntries(applied.position() > 0 && !state.contents().isUpgraded()))
-        .orElseGet(Testimony::newBuilder);
+    Testimony.Builder said =
+        progress()
+            .map(
+                applied ->
+                    Testimony.newBuilder()
+                        .setCounts(serving)
+                        .setEnrolment(applied.enrolment())
+                        .setPartsThrough(
+                            state.contents().notes().waitingCount() > 0
+                                ? state.contents().reportable().position()
+                                : 0)
+                        .setHasOldEntries(applied.position() > 0 && !state.contents().isUpgraded()))
+            .orElseGet(Testimony::newBuilder);
     if (said.getEnrolment().getLedgerId() == 0) {
       return said;
     }

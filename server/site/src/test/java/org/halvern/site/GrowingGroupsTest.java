@@ -71,8 +71,9 @@ class GrowingGroupsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, a-1 a-2 a-3", "3, a-2 a-3 a-4 a-5"})
-  void aSiteGrowsWhileEverythingIsStopped(int replicas, String started) throws Exception {
+  @CsvSource({"1, a-1 a-2 a-3, a-4 a-5", "3, a-2 a-3 a-4 a-5, a-1"})
+  void aSiteGrowsWhileEverythingIsStopped(int replicas, String started, String late)
+      throws Exception {
     try (var cluster = new TestCluster(root, List.of("a"), replicas, TestCluster.SMALL)) {
       Event before = event("before", 1, "p");
       cluster.at("a-1").write(before).expect(200);
@@ -83,6 +84,10 @@ class GrowingGroupsTest {
 
       cluster.start(LEDGER);
       cluster.start(started.split(" "));
+      eventually(
+          "the site waits for the replicas that may hold more",
+          () -> cluster.at(LEDGER).status().toString().contains("unconfirmed"));
+      cluster.start(late.split(" "));
 
       Event after = event("after", 1, "p");
       NodeClient replica = cluster.at("a-2");

@@ -66,7 +66,16 @@ final class Access {
       case WRITE_CHUNK, SET_VOCABULARY -> !site;
       case ADD_SITE, RETIRE_SITE, ACCEPT_LOSS, PIN, UNPIN, EXPIRE_OLDER_THAN_MILLIS, OVERVIEW ->
           caller.role() == Role.LEDGER;
-      case GENESIS, TICK, FILLER, SCRUB, REVIEW, REBUILD, REGISTER, RESERVE_DEFINITION, KIND_NOT_SET -> false;
+      case GENESIS,
+          TICK,
+          FILLER,
+          SCRUB,
+          REVIEW,
+          REBUILD,
+          REGISTER,
+          RESERVE_DEFINITION,
+          KIND_NOT_SET ->
+          false;
     };
   }
 

@@ -1,8 +1,5 @@
 package org.halvern.ledger.server;
 
-import org.halvern.model.ErrorCode;
-import org.halvern.ledger.wire.Refused;
-import org.halvern.ledger.wire.Definition;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,12 +12,15 @@ import java.util.concurrent.TimeoutException;
 import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Definition;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Refused;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Roster;
 import org.halvern.ledger.wire.Seen;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.WithdrawalKey;
 import org.halvern.node.NodeContext;
@@ -95,7 +95,9 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       return Reply.newBuilder().setResult(read(command));
     } else if (command.hasSaveDefinition()) {
       return saveDefinition(command, queue, call);
-    } else if (command.hasReport() && machine.isJoining(command.getSite()) && !witnesses.tellMost()) {
+    } else if (command.hasReport()
+        && machine.isJoining(command.getSite())
+        && !witnesses.tellMost()) {
       return awaitingSites("site " + command.getSite() + " joins");
     }
     return commit(withTurnChecked(command), queue, call);
@@ -109,7 +111,8 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       var _ = witnesses.tell(SiteWitness.TIMEOUT);
       return saved;
     }
-    Command.Builder reserve = Command.newBuilder().setReserveDefinition(command.getSaveDefinition());
+    Command.Builder reserve =
+        Command.newBuilder().setReserveDefinition(command.getSaveDefinition());
     if (!command.getRequestId().isEmpty()) {
       reserve.setRequestId(command.getRequestId().concat(ByteString.copyFromUtf8("reserve")));
     }
@@ -141,8 +144,11 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       throws InterruptedException, ExecutionException {
     CompletableFuture<CommandQueue.Committed> outcome = queue.submit(command);
     try {
-      CommandQueue.Committed committed = outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
-      return Reply.newBuilder().setResult(committed.result()).setSeen(machine.seal(committed.mark()));
+      CommandQueue.Committed committed =
+          outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
+      return Reply.newBuilder()
+          .setResult(committed.result())
+          .setSeen(machine.seal(committed.mark()));
     } catch (TimeoutException e) {
       outcome.cancel(false);
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");

@@ -1,12 +1,12 @@
 package org.halvern.ledger.server;
 
-import java.util.OptionalLong;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,7 +39,9 @@ record HeardReplicas(
     return meetEveryQuorum(site, names(site));
   }
 
-  /** Whether no replica can hold a write that these overlook. See journal/hearing-every-replica.md. */
+  /**
+   * Whether no replica can hold a write that these overlook. See journal/hearing-every-replica.md.
+   */
   boolean confirm(String site, Set<String> vouching) {
     return mostKnowFloor(site, vouching)
         || (speakFor(site, vouching) && areAllUp(site) && !awaitLeader(site));

@@ -1,6 +1,5 @@
 package org.halvern.ledger.server;
 
-import org.halvern.ledger.wire.AuditEntry;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
+import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Mention;
@@ -190,8 +190,11 @@ final class Reviewer implements AutoCloseable {
       return;
     }
     Command.Builder command = Command.newBuilder().setReview(review);
-    if (afterRestart && replica.hasSwitched() && (hasReviewed || !machine.wasFoundedByThisProcess())) {
-      command.addAudit(finding("ledger-restarted", "numbers jump here, so that none is used twice"));
+    if (afterRestart
+        && replica.hasSwitched()
+        && (hasReviewed || !machine.wasFoundedByThisProcess())) {
+      command.addAudit(
+          finding("ledger-restarted", "numbers jump here, so that none is used twice"));
     }
     if (isNews(review, doubts)) {
       LOG.warn(
@@ -207,7 +210,9 @@ final class Reviewer implements AutoCloseable {
   }
 
   private AuditEntry finding(String kind, String subject) {
-    return client.audit().entryFor(new Act("ledger", kind, subject, List.of(), node.cluster().sites()));
+    return client
+        .audit()
+        .entryFor(new Act("ledger", kind, subject, List.of(), node.cluster().sites()));
   }
 
   private boolean counts(String site, ClusterConfig cluster, Collection<String> expected) {
@@ -262,7 +267,10 @@ final class Reviewer implements AutoCloseable {
     HeardReplicas replicas = new HeardReplicas(cluster, heard, machine::replicasOf);
     Set<String> fresh = replicas.sitesThatSay(vouching, this::isOfNewNetwork);
     List<String> confirmed =
-        cluster.sites().stream().filter(site -> fresh.contains(site) || replicas.confirm(site, vouching)).sorted().toList();
+        cluster.sites().stream()
+            .filter(site -> fresh.contains(site) || replicas.confirm(site, vouching))
+            .sorted()
+            .toList();
     for (String site : confirmed) {
       if (doubts.containsDueThrough(site) || !replicas.mostKnowFloor(site, vouching)) {
         replicas.leadersPosition(site).ifPresent(position -> review.putDueThrough(site, position));

@@ -57,20 +57,26 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum();
   }
 
-  /**
-   * Whether most of the sites in snapshots now witness all that the ledger has committed.
-   */
+  /** Whether most of the sites in snapshots now witness all that the ledger has committed. */
   boolean tellMost() {
     ClusterConfig cluster = node.cluster();
     Set<String> members =
-        Set.copyOf(Sets.filter(unretired(), site -> machine.isKnown(site) && !machine.isJoining(site)));
+        Set.copyOf(
+            Sets.filter(unretired(), site -> machine.isKnown(site) && !machine.isJoining(site)));
     Predicate<Map<NodeConfig, Testimony>> enough =
         heard ->
             members.isEmpty()
-                || areMost(new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum(), members);
+                || areMost(
+                    new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum(),
+                    members);
     return enough.test(
         SiteWitness.ask(
-            node, cluster.nodes(), LedgerMethods.CALL_BACK, Nothing.getDefaultInstance(), SiteWitness.LONG_TIMEOUT, enough));
+            node,
+            cluster.nodes(),
+            LedgerMethods.CALL_BACK,
+            Nothing.getDefaultInstance(),
+            SiteWitness.LONG_TIMEOUT,
+            enough));
   }
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */

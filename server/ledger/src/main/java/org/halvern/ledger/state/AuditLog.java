@@ -1,6 +1,5 @@
 package org.halvern.ledger.state;
 
-import org.halvern.model.SiteVersion;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -13,6 +12,7 @@ import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Result;
 import org.halvern.model.Refusal;
 import org.halvern.model.SavedDefinition;
+import org.halvern.model.SiteVersion;
 
 /** The audit trail. No command changes an entry, and only archiving removes the oldest. */
 final class AuditLog {

@@ -1,13 +1,13 @@
 package org.halvern.ledger.state;
 
-import com.google.common.primitives.Longs;
-import com.google.common.hash.Hashing;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.halvern.ledger.wire.Definition;
@@ -64,13 +64,15 @@ final class DefinitionTable {
   }
 
   Definition save(Definition draft, int epoch) {
-    long version = draft.getVersion() == 0 ? reserve(draft, epoch).getVersion() : draft.getVersion();
+    long version =
+        draft.getVersion() == 0 ? reserve(draft, epoch).getVersion() : draft.getVersion();
     Definition id = draft.toBuilder().setVersion(version).build();
     Definition saved = store.get(key(KeySpace.DEFINITIONS, id), Definition.parser());
     if (saved != null && hasText(saved, draft)) {
       return saved;
     } else if (!isReserved(draft, version)) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger has lost entries meanwhile; save it again");
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE, "the ledger has lost entries meanwhile; save it again");
     }
     store.delete(reservation(draft, version));
     return put(draft, version);
@@ -101,7 +103,9 @@ final class DefinitionTable {
   private long takeVersion(Definition draft, int epoch, long lastReserved) {
     Definition newest = newest(draft.getName());
     long version =
-        Longs.max(newest == null ? 0 : newest.getVersion(), lastReserved, epoch * VERSIONS_PER_EPOCH) + 1;
+        Longs.max(
+                newest == null ? 0 : newest.getVersion(), lastReserved, epoch * VERSIONS_PER_EPOCH)
+            + 1;
     if (version > (epoch + 1) * VERSIONS_PER_EPOCH) {
       throw new Refusal(
           Refusal.Kind.TOO_LARGE,

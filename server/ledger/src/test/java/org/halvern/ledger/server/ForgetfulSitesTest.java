@@ -31,7 +31,6 @@ import org.halvern.node.auth.Principal;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Seating;
 import org.halvern.testkit.Disks;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,7 +92,8 @@ class ForgetfulSitesTest {
 
   @Test
   void soIsEveryReplicaOfTheFewSitesThatKeptRunning() throws IOException {
-    try (var cluster = new LedgerCluster(folder, List.of("a", "b", "c"), 3, LedgerNode.Timing.PROMISED)) {
+    try (var cluster =
+        new LedgerCluster(folder, List.of("a", "b", "c"), 3, LedgerNode.Timing.PROMISED)) {
       List.of("a-1", "a-3").forEach(node -> cluster.client(node).learnFloor());
       cluster.stop("a-2");
       LEDGERS.forEach(cluster::stop);

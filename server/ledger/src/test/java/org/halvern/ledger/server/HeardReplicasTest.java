@@ -1,17 +1,16 @@
 package org.halvern.ledger.server;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.config.ClusterConfig;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HeardReplicasTest {

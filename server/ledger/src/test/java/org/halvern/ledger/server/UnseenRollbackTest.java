@@ -1,48 +1,31 @@
 package org.halvern.ledger.server;
 
-import org.halvern.node.http.Json;
-import org.halvern.ledger.SiteLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
 import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
 import static org.halvern.ledger.server.LedgerCluster.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.halvern.ledger.RequestKey;
-import org.halvern.ledger.Snapshots;
-import org.halvern.ledger.wire.Command;
-import org.halvern.ledger.wire.Enrolments;
-import org.halvern.ledger.wire.ReadWithdrawals;
-import org.halvern.ledger.wire.Testimony;
-import org.halvern.node.auth.Principal;
-import org.halvern.replication.Seating;
+import org.halvern.ledger.SiteLog;
+import org.halvern.node.http.Json;
 import org.halvern.testkit.Disks;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import org.halvern.ledger.wire.AuditEntry;
-import org.halvern.ledger.wire.ReadAudit;
-import org.halvern.node.config.NodeConfig;
 
 /** The ledger's volumes may go back while no other node can show it. */
 @Timeout(120)
 class UnseenRollbackTest {
-  private static final List<String> HUB = Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY)).toList();
+  private static final List<String> HUB =
+      Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY)).toList();
 
   @TempDir Path folder;
 
@@ -62,7 +45,8 @@ class UnseenRollbackTest {
       await(() -> missingSites(cluster).isEmpty());
       late.write();
       List.of("a-1", "spare-1").forEach(cluster::stop);
-      cluster.configure(nodes -> nodes.stream().filter(node -> !"late".equals(node.site())).toList());
+      cluster.configure(
+          nodes -> nodes.stream().filter(node -> !"late".equals(node.site())).toList());
       restartHub(cluster, disks);
       cluster.restart("a-1");
 
@@ -98,9 +82,12 @@ class UnseenRollbackTest {
       restartHub(cluster, disks);
 
       assertThat(numberOfNewEntry(cluster)).isGreaterThan(lost + 1);
-      assertThat(trailBefore(cluster, 0)).map(entry -> entry.path("act").asText())
+      assertThat(trailBefore(cluster, 0))
+          .map(entry -> entry.path("act").asText())
           .containsExactly("expire", "ledger-restarted", "expire");
-      assertThat(trailBefore(cluster, lost)).map(entry -> entry.path("number").asLong()).containsExactly(kept);
+      assertThat(trailBefore(cluster, lost))
+          .map(entry -> entry.path("number").asLong())
+          .containsExactly(kept);
     }
   }
 
@@ -131,7 +118,9 @@ class UnseenRollbackTest {
 
   private static JsonNode trailBefore(LedgerCluster cluster, long number) throws IOException {
     String path = "/v1/audit" + (number == 0 ? "" : "?before=" + number);
-    return Json.MAPPER.readTree(cluster.http(cluster.leader(), "GET", path, "").body()).path("entries");
+    return Json.MAPPER
+        .readTree(cluster.http(cluster.leader(), "GET", path, "").body())
+        .path("entries");
   }
 
   /** Site "late" takes over the node of one that has left. */
@@ -139,9 +128,14 @@ class UnseenRollbackTest {
     cluster.stop("spare-1");
     cluster.http(cluster.leader(), "POST", "/v1/admin/sites/spare/retire", "");
     cluster.configure(
-        nodes -> nodes.stream()
-            .map(node -> "spare".equals(node.site()) ? RestartedLedgerTest.asSite("late", node.name(), node) : node)
-            .toList());
+        nodes ->
+            nodes.stream()
+                .map(
+                    node ->
+                        "spare".equals(node.site())
+                            ? RestartedLedgerTest.asSite("late", node.name(), node)
+                            : node)
+                .toList());
   }
 
   /** Puts back the given volumes, if any, and returns those that it found. */

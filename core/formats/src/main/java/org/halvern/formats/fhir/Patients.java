@@ -30,14 +30,7 @@ final class Patients {
   /** An identifier that more records share is a placeholder. */
   private static final int MAX_RECORDS_OF_ONE = 8;
 
-  /** Which of two counts must not depend on the order in which they are read. */
-  private static final BinaryOperator<String> FIRST =
-      BinaryOperator.minBy(Comparator.naturalOrder());
-
-  /**
-   * Nor may an erasure change whose claim to replace a record counts, and that leaves only a
-   * digest.
-   */
+  /** Which claim counts must depend neither on the order of reading, nor on who is erased. */
   private static final BinaryOperator<String> FIRST_CLAIM =
       BinaryOperator.minBy(Comparator.comparing(id -> Records.digest(EventFields.normal(id))));
 

@@ -131,6 +131,7 @@ class OpenApiTest {
     call(200, "ledger", "POST", "/v1/admin/sites/b/retire", Map.of("loseWithdrawals", false));
     call(200, "ledger", "GET", "/v1/admin/backup", null);
     call(200, "ledger", "POST", "/v1/admin/rebuild/allow", null);
+    call(200, "ledger", "POST", "/v1/admin/rebuild/turns", null);
     call(200, "ledger", "POST", "/v1/admin/rebuild", Map.of("voidTokens", true));
     token = "wrong";
     call(401, "gateway", "POST", "/v1/queries", query);

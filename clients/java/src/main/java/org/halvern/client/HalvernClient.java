@@ -271,8 +271,8 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Any repeatable JSON call of the ledger. A change never overrules one that is sent later. */
   public JsonNode callLedger(String method, String path, @Nullable Object body) {
-    // A ledger that needs a rebuild may be unable to give a turn.
-    return method.equals("GET") || path.startsWith("/v1/admin/rebuild")
+    // Until a rebuild is allowed, the ledger may have no leader to give a turn.
+    return method.equals("GET") || path.startsWith("/v1/admin/rebuild/")
         ? calls.call(ledger, method, path, body)
         : calls.callInTurn(ledger, method, path, body);
   }

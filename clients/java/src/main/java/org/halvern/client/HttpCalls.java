@@ -85,7 +85,7 @@ final class HttpCalls implements AutoCloseable {
 
   /** A call by which an admin changes something. */
   JsonNode callInTurn(Failover nodes, String method, String path, @Nullable Object body) {
-    return call(nodes, path, inTurn(nodes, json(method, body)), _ -> false);
+    return call(nodes, path, inTurn(nodes, path, json(method, body)), _ -> false);
   }
 
   /** Posts a live write. A large one may itself keep its node from being ready in time. */
@@ -218,13 +218,15 @@ final class HttpCalls implements AutoCloseable {
 
   /** An upload by which an admin changes something. */
   JsonNode uploadInTurn(Failover nodes, String path, String contentType, BodyWriter writer) {
-    return upload(nodes, path, inTurn(nodes, authorized()), contentType, writer);
+    return upload(nodes, path, inTurn(nodes, path, authorized()), contentType, writer);
   }
 
   /** All attempts share the turn, so that none can overrule an act that is sent later. */
-  private HttpRequest.Builder inTurn(Failover nodes, HttpRequest.Builder request) {
+  private HttpRequest.Builder inTurn(Failover nodes, String path, HttpRequest.Builder request) {
+    String turns =
+        path.equals("/v1/admin/rebuild") ? HttpServer.REBUILD_TURNS_PATH : HttpServer.TURNS_PATH;
     try {
-      JsonNode given = call(nodes, HttpServer.TURNS_PATH, json("POST", null), _ -> true);
+      JsonNode given = call(nodes, turns, json("POST", null), _ -> true);
       return request.header(HttpServer.TURN_HEADER, given.required("turn").asText());
     } catch (Refusal refusal) {
       if (refusal.code() != ErrorCode.NOT_FOUND) {

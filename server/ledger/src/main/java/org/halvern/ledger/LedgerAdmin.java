@@ -102,6 +102,7 @@ public final class LedgerAdmin {
             .setLostVersion(lostVersion)
             .setRestored(left.getPoint())
             .setRestoredLosses(left.getLosses())
+            .addAllRestoredKeptThrough(left.getKeptThroughList())
             .setHoldsFloor(left.getHoldsAskedPoint());
     return about(site).setAcceptLoss(loss);
   }

@@ -222,7 +222,8 @@ public final class LedgerClient implements AutoCloseable {
                       applied ->
                           holdings
                               .setPoint(applied.point())
-                              .setLosses(applied.enrolment().getLosses()));
+                              .setLosses(applied.enrolment().getLosses())
+                              .addAllKeptThrough(applied.enrolment().getKeptThroughList()));
               return holdings
                   .setHoldsAskedPoint(
                       point.getPosition() == 0

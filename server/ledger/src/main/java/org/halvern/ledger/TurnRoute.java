@@ -1,6 +1,7 @@
 package org.halvern.ledger;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.javalin.http.Context;
 import java.util.Base64;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -15,19 +16,22 @@ import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 
 /** Gives out the turns that order an admin's acts. See journal/turns-of-an-admin.md. */
-record TurnRoute(Ledger ledger, Supplier<Seen> seen) {
+public record TurnRoute(Ledger ledger, Supplier<Seen> seen) {
   void addTo(HttpServer http) {
-    http.post(
-        HttpServer.TURNS_PATH,
-        Permission.ADMIN,
-        (request, _) -> Json.send(request, 200, Map.of("turn", take())));
+    http.post(HttpServer.TURNS_PATH, Permission.ADMIN, (request, _) -> give(request));
   }
 
-  private String take() {
+  private void give(Context request) {
     Cut newest =
         ledger.call(Command.newBuilder().setNewestSnapshot(Nothing.getDefaultInstance())).getCut();
-    Turn turn = Turn.newBuilder().setMark(seen.get()).setSnapshot(newest.getSequence()).build();
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(turn.toByteArray());
+    send(request, seen.get(), newest.getSequence());
+  }
+
+  /** Answers with the turn of a committed entry, at which that snapshot was the newest. */
+  public static void send(Context request, Seen mark, long snapshot) {
+    Turn turn = Turn.newBuilder().setMark(mark).setSnapshot(snapshot).build();
+    String text = Base64.getUrlEncoder().withoutPadding().encodeToString(turn.toByteArray());
+    Json.send(request, 200, Map.of("turn", text));
   }
 
   static Turn parse(String text) {

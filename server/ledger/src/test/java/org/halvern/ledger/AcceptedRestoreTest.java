@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Nothing;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A site's loss is accepted by a ledger that knew none of the lost writes. */
 class AcceptedRestoreTest extends ThreeSites {
   @Test
-  @KnownBug("a snapshot of lost writes passes for kept")
   void aLaterRebuildFromABackupLearnsWhichVersionsWereLost() {
     a.write();
     SiteLog restored = a.fork(ledger.callsOf("a"));
@@ -42,12 +41,69 @@ class AcceptedRestoreTest extends ThreeSites {
         .containsExactly("a");
   }
 
+  @Test
+  void alsoIfThatLedgerHadAcceptedAnotherLoss() {
+    a.write();
+    SiteLog older = a.fork(ledger.callsOf("a"));
+    a.write();
+    String lost = ledger.newest().id();
+    SiteLog newer = a.fork(ledger.callsOf("a"));
+    a.write();
+    acceptLossOf(newer, /* holdsFloor= */ false);
+
+    restoreUnderALedgerThatIsThenLost(older);
+    acceptLossOf(older, /* holdsFloor= */ false);
+
+    assertThat(lostSitesOf(lost)).containsExactly("a");
+  }
+
+  @Test
+  void orIfTheSiteIsRestoredOnceMore() {
+    a.write();
+    String kept = ledger.newest().id();
+    SiteLog restored = a.fork(ledger.callsOf("a"));
+    a.write();
+    String lost = ledger.newest().id();
+
+    restoreUnderALedgerThatIsThenLost(restored);
+    acceptRestore(restored, 2);
+
+    assertThat(lostSitesOf(lost)).containsExactly("a");
+    assertThat(lostSitesOf(kept)).isEmpty();
+  }
+
+  private void restoreUnderALedgerThatIsThenLost(SiteLog restored) {
+    Path backup = ledger.copy();
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    acceptRestore(restored, 1);
+    restored.write();
+    restored.write();
+    ledger.rollBackTo(backup);
+    ledger.rebuild(1, "a", "b", "c");
+  }
+
+  private void acceptRestore(SiteLog restored, long id) {
+    ledger.call(
+        Command.newBuilder().setSite("a").setFloor(Nothing.getDefaultInstance()).setRestoreId(id));
+    acceptLossOf(restored, /* holdsFloor= */ true);
+  }
+
+  private List<String> lostSitesOf(String snapshot) {
+    return ledger.call(Command.newBuilder().setFindSnapshot(snapshot)).getCut().getLostSitesList();
+  }
+
   private void acceptLossOf(SiteLog site, boolean holdsFloor) {
     ledger.admin.acceptLoss(
         "admin",
         site.name,
         ledger.admin.standing(site.name).getVersion().getVersion(),
-        Holdings.newBuilder().setPoint(site.now().point()).setHoldsAskedPoint(holdsFloor).build());
+        Holdings.newBuilder()
+            .setPoint(site.now().point())
+            .setHoldsAskedPoint(holdsFloor)
+            .addAllKeptThrough(site.now().enrolment().getKeptThroughList())
+            .setLosses(site.now().enrolment().getLosses())
+            .build());
     assertThat(site.report().getBehind()).isFalse();
   }
 }

@@ -54,7 +54,9 @@ final class DirectLedger implements Ledger, AutoCloseable {
       // A follower's thread can outlive its test, and a closed RocksDB crashes the JVM.
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is closed");
     }
-    if (command.hasTakeBallot() || command.hasHandInWithdrawals()) {
+    if (command.hasTakeBallot()
+        || command.hasHandInWithdrawals()
+        || command.getRebuild().getLostSecret()) {
       command =
           command.toBuilder()
               .setWithdrawalKey(ByteString.copyFrom(WithdrawalKey.derive(secret)))

@@ -223,7 +223,6 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   @Test
-  @KnownBug("not made with the ledger's secret")
   void aNewSecretProtectsTheWithdrawalsAfterARebuildFromABackup() {
     act(Order.UNDO, a, b);
     ledger.secret = "the new one";
@@ -237,6 +236,27 @@ final class WithdrawnPatientsTest extends ThreeSites {
 
     assertThatCode(() -> exchange(a)).doesNotThrowAnyException();
     assertThat(list().hides("p")).isTrue();
+  }
+
+  @Test
+  void andThoseFromBeforeAlsoAtASiteThatMissedIt() {
+    act(Order.HIDE, a, b, c);
+    ledger.secret = "the new one";
+    ledger.call(Command.newBuilder().setRebuild(Rebuild.newBuilder().setLostSecret(true)));
+    exchange(a);
+
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(1, "a", "b", "c");
+    ledger.secret = "a wrong one";
+    assertRefused(CONFLICT, () -> exchange(a));
+    ledger.secret = "the new one";
+    assertRefused(CONFLICT, () -> exchange(b));
+    exchange(a, b, c);
+    Stream.of(a, b, c).forEach(SiteLog::report);
+
+    assertThat(list().hides("p")).isTrue();
+    act(Order.UNDO, a, b);
+    assertThat(list().hidden()).isZero();
   }
 
   @Test

@@ -761,10 +761,20 @@ paths:
           description: Allowed.
           content: {application/json: {schema: {type: object, properties: {allowed: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/rebuild/turns:
+    post:
+      operationId: takeRebuildTurn
+      summary: Take the turn for a rebuild, once that is allowed. Only the leader gives it.
+      tags: [ledger]
+      responses:
+        "200":
+          description: The value for `Halvern-Turn`.
+          content: {application/json: {schema: {type: object, required: [turn], properties: {turn: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/rebuild:
     post:
       operationId: rebuildLedger
-      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}, {$ref: "#/components/parameters/Turn"}]
       summary: Start a new epoch, in which every site reports again and every issued token is void. Only the leader takes it.
       tags: [ledger]
       requestBody:

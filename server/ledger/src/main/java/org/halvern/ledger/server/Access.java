@@ -70,6 +70,7 @@ final class Access {
           TICK,
           FILLER,
           SCRUB,
+          SWEEP_NAMES,
           REVIEW,
           REBUILD,
           REGISTER,

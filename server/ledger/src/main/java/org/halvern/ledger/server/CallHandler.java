@@ -3,7 +3,6 @@ package org.halvern.ledger.server;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,7 +12,6 @@ import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Definition;
-import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Refused;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
@@ -22,14 +20,11 @@ import org.halvern.ledger.wire.Roster;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
-import org.halvern.model.WithdrawalKey;
 import org.halvern.node.NodeContext;
-import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcServer;
-import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 
 /** Answers other nodes' commands. */
@@ -41,6 +36,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final LedgerMachine machine;
   private final Reviewer reviewer;
   private final WitnessQuorum witnesses;
+  private final CommandFacts facts;
   private final CommandQueue own;
 
   /**
@@ -63,12 +59,13 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     this.machine = machine;
     this.own = own;
     this.relayed = relayed;
+    facts = new CommandFacts(node.directory(), replica, reviewer);
   }
 
   @Override
   public Reply handle(Request request, RpcCall call)
       throws InterruptedException, ExecutionException, IOException {
-    Command command = withKey(naming(call.caller(), request.getCommand()));
+    Command command = facts.withKey(naming(call.caller(), request.getCommand()));
     Access.check(call.caller(), command);
     boolean leads = replica.isLeader();
     if (!leads && !request.getRelay()) {
@@ -100,12 +97,12 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
         && !witnesses.tellMost()) {
       return awaitingSites("site " + command.getSite() + " joins");
     }
-    return commit(withTurnChecked(command), queue, call);
+    return commit(facts.withTurnChecked(command), queue, call);
   }
 
   private Reply.Builder saveDefinition(Command command, CommandQueue queue, RpcCall call)
       throws InterruptedException, ExecutionException {
-    Command.Builder save = withTurnChecked(command).toBuilder();
+    Command.Builder save = facts.withTurnChecked(command).toBuilder();
     if (!replica.hasSwitched()) {
       Reply.Builder saved = commit(save.build(), queue, call);
       var _ = witnesses.tell(SiteWitness.TIMEOUT);
@@ -160,37 +157,6 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     return command.hasFloor()
         ? command.toBuilder().setReplica(caller.role() == Role.SITE ? caller.name() : "").build()
         : command;
-  }
-
-  /** Only the log can tell a turn of this history from one of a history that was lost. */
-  private Command withTurnChecked(Command command) {
-    if (!command.getTurn().hasMark()) {
-      return command;
-    }
-    Seen mark = command.getTurn().getMark();
-    if (!holds(mark)) {
-      // This node may only be behind.
-      var _ = reviewer.commit(Command.newBuilder().setNote(Nothing.getDefaultInstance()));
-    }
-    return command.toBuilder().setTurn(command.getTurn().toBuilder().setLost(!holds(mark))).build();
-  }
-
-  private boolean holds(Seen mark) {
-    return replica.holds(new Mark(mark.getPosition(), mark.getHash()));
-  }
-
-  /** It is read each time, since a new bundle needs no restart. Older bundles lack it. */
-  private Command withKey(Command command) throws IOException {
-    if (!command.hasTakeBallot() && !command.hasHandInWithdrawals()) {
-      return command;
-    }
-    ClusterDirectory directory = node.directory();
-    return command.toBuilder()
-        .setWithdrawalKey(
-            Files.exists(directory.clusterSecretFile())
-                ? ByteString.copyFrom(WithdrawalKey.derive(directory.readClusterSecret()))
-                : ByteString.EMPTY)
-        .build();
   }
 
   /**

@@ -230,6 +230,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return locked(() -> open().mergesLostBy(site));
   }
 
+  boolean hasUnsweptNames() {
+    return locked(() -> open().hasUnsweptNames());
+  }
+
   long sealedWithdrawals() {
     return locked(() -> open().sealedWithdrawals());
   }

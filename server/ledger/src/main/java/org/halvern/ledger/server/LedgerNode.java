@@ -90,7 +90,7 @@ public final class LedgerNode {
         .addTo(node.http());
     new StopWaitingRoute(node, client.admin(), replica::hasSwitched).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
-    new RebuildRoutes(node, replica, witness, witnesses, reviewer, client.audit(), scratch)
+    new RebuildRoutes(node, replica, machine, witness, witnesses, reviewer, client.audit(), scratch)
         .addTo(node.http());
     AuditRoutes.serve(node, client.audit());
     Probe probe =

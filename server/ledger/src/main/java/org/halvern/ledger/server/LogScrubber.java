@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.replication.Replica;
@@ -36,7 +37,8 @@ final class LogScrubber implements AutoCloseable {
   /** Has the next step taken now, and returns whether there is none left. */
   boolean hurry() {
     demand.release();
-    return machine.unscrubbedErasures().isEmpty()
+    return !machine.hasUnsweptNames()
+        && machine.unscrubbedErasures().isEmpty()
         && replica.holdsNothingForgotten(machine.scrubs());
   }
 
@@ -68,6 +70,9 @@ final class LogScrubber implements AutoCloseable {
       return;
     }
     if (replica.isLeader() && !reviewer.isDue()) {
+      while (replica.hasSwitched() && machine.hasUnsweptNames()) {
+        reviewer.commit(Command.newBuilder().setSweepNames(Nothing.getDefaultInstance()));
+      }
       machine.unscrubbedErasures().ifPresent(this::logScrub);
     }
     long scrubs = machine.scrubs();

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
 import org.halvern.ledger.RequestKey;
+import org.halvern.ledger.TurnRoute;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Mentions;
 import org.halvern.ledger.wire.Nothing;
@@ -38,6 +39,7 @@ import org.halvern.replication.Replicas;
 record RebuildRoutes(
     NodeContext node,
     Replica replica,
+    LedgerMachine machine,
     SiteWitness witness,
     WitnessQuorum witnesses,
     Reviewer reviewer,
@@ -50,6 +52,7 @@ record RebuildRoutes(
 
   void addTo(HttpServer http) {
     http.post("/v1/admin/rebuild/allow?ticket", Permission.ADMIN, (request, _) -> allow(request));
+    http.post(HttpServer.REBUILD_TURNS_PATH, Permission.ADMIN, (request, _) -> giveTurn(request));
     http.post("/v1/admin/rebuild", Permission.ADMIN, this::rebuild);
     http.get("/v1/admin/backup", Permission.ADMIN, this::backUp);
   }
@@ -70,6 +73,20 @@ record RebuildRoutes(
     Json.send(request, 200, Map.of("allowed", true));
   }
 
+  /** A ledger that needs a rebuild may be unable to give an ordinary turn. */
+  private void giveTurn(Context request) {
+    requireLead();
+    var _ = reviewer.commit(Command.newBuilder().setNote(Nothing.getDefaultInstance()));
+    // It names the first snapshot, so an expiry that is sent with it spares them all.
+    TurnRoute.send(request, machine.seal(replica.applied()), 1);
+  }
+
+  private void requireLead() {
+    if (!replica.isLeader() || !machine.isFounded() || reviewer.isDue()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, node.self().name() + " does not lead the ledger");
+    }
+  }
+
   private void rebuild(Context request, Principal who) throws IOException {
     JsonNode body =
         Json.readObject(request, MAX_BODY_BYTES, List.of("voidTokens", "afterEpoch", "lostSecret"));
@@ -86,9 +103,7 @@ record RebuildRoutes(
           "a rebuild voids every issued token; to go on, give \"voidTokens\": true");
     }
     RequestKey key = RequestKey.required(request);
-    if (!replica.isLeader() || reviewer.isDue()) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, node.self().name() + " does not lead the ledger");
-    }
+    requireLead();
     node.config().refresh();
     var testimonies = SiteWitness.poll(node, node.cluster().nodes(), SiteWitness.LONG_TIMEOUT);
     Set<String> expected = Mentions.sites(witnesses.expectedAfter(testimonies));
@@ -110,18 +125,21 @@ record RebuildRoutes(
                 + (mayLoseWithdrawals ? ", and so may withdrawals that no site has kept" : ""),
             List.of(),
             sites);
-    Result result =
-        reviewer.commit(
-            key.putOn(Command.newBuilder(), act)
-                .setRebuild(
-                    Rebuild.newBuilder()
-                        .setHighestEpoch(highestEpoch)
-                        .addAllSites(sites)
-                        .addAllRestores(Restores.in(testimonies))
-                        .addAllForgetfulSites(
-                            sites.stream().filter(site -> !unbroken.contains(site)).toList())
-                        .setLostSecret(body.path("lostSecret").booleanValue()))
-                .addAudit(trail.entryFor(act)));
+    // A repeat is the same request, though other sites may have answered this time.
+    Command command =
+        key.putOn(Command.newBuilder(), Act.onNetwork(who.name(), act.kind(), "the ledger"))
+            .setRebuild(
+                Rebuild.newBuilder()
+                    .setHighestEpoch(highestEpoch)
+                    .addAllSites(sites)
+                    .addAllRestores(Restores.in(testimonies))
+                    .addAllForgetfulSites(
+                        sites.stream().filter(site -> !unbroken.contains(site)).toList())
+                    .setLostSecret(body.path("lostSecret").booleanValue()))
+            .addAudit(trail.entryFor(act))
+            .build();
+    var facts = new CommandFacts(node.directory(), replica, reviewer);
+    Result result = reviewer.commit(facts.withTurnChecked(facts.withKey(command)).toBuilder());
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());
     }

@@ -66,7 +66,9 @@ record ActOrder(Store store, Recovery recovery) {
               "pin " + command.getPin().getSnapshotId(), "pinned " + command.getPin().getNote());
       case UNPIN -> new Change("pin " + command.getUnpin(), "released");
       case SET_VOCABULARY -> new Change("vocabulary", command.getSetVocabulary());
-      case CREATE_TOKEN -> new Change("token " + command.getCreateToken().getName(), "created");
+      case CREATE_TOKEN ->
+          new Change(List.of("token " + command.getCreateToken().getName(), "tokens"), "created");
+      case REBUILD -> new Change("tokens", "voided");
       case REVOKE_TOKEN -> new Change("token " + command.getRevokeToken(), "revoked");
       case ADD_SITE -> new Change("site " + command.getSite(), "added");
       case RETIRE_SITE -> new Change("site " + command.getSite(), "retired");

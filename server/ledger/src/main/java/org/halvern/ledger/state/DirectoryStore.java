@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -147,58 +148,74 @@ final class DirectoryStore {
    * Blanks the names of these ordinals, and the same names in the site's earlier histories. A
    * patient who has come back since has a later ordinal in this history, and keeps the name there.
    *
-   * @return whether an earlier history had any of the names
+   * @return the names that an earlier history has lost
    */
-  boolean erase(Site site, List<Integer> ordinals) {
+  List<byte[]> erase(Site site, List<Integer> ordinals) {
     BitSet given = new BitSet();
     ordinals.forEach(given::set);
     Set<ByteBuffer> erased = new HashSet<>();
+    List<ByteBuffer> earlier = new ArrayList<>();
     BitSet kept = given.get(0, site.keptPatients);
     blank(site, site.history, given, erased::add);
-    blank(site, site.history - 1, kept, erased::add);
+    blank(site, site.history - 1, kept, earlier::add);
+    erased.addAll(earlier);
     if (erased.isEmpty()) {
-      return false;
+      return List.of();
     }
     Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
     blanking.addListsBuilder().setHistory(site.history).addAllOrdinals(ordinals);
     for (int history = 0; history < site.history; history++) {
       BitSet same = ordinalsOf(site, history, name -> erased.contains(ByteBuffer.wrap(name)));
-      blank(site, history, same, _ -> {});
+      blank(site, history, same, earlier::add);
       if (history == site.history - 1) {
         same.or(kept);
       }
       blanking.addListsBuilder().setHistory(history).addAllOrdinals(same.stream().boxed().toList());
     }
     publish(site, blanking, ordinals);
-    return blanking.getListsList().stream().skip(1).anyMatch(list -> list.getOrdinalsCount() > 0);
+    return earlier.stream().map(ByteBuffer::array).toList();
   }
 
   /**
-   * Blanks the names that only the site's earlier histories have, since the site cannot erase what
-   * it no longer knows. No snapshot may still name those histories.
+   * Blanks such of the names as only the site's earlier histories have, since the site cannot erase
+   * what it no longer knows.
    */
-  void forgetEarlierHistories(Site site) {
+  void blankFormer(Site site, Predicate<byte[]> goes) {
     // Hashes take far less heap than names, and a clash can only spare a name.
     LongHashSet present = new LongHashSet();
     List<byte[]> page = PackedNames.unpack(namesFrom(site, 0));
     for (int next = page.size(); !page.isEmpty(); next += page.size()) {
-      page.forEach(name -> present.add(NAME_HASH.hashBytes(name).asLong()));
+      page.stream().filter(goes).forEach(name -> present.add(NAME_HASH.hashBytes(name).asLong()));
       page = PackedNames.unpack(namesFrom(site, next));
     }
     for (int history = 0; history < site.history; history++) {
-      BitSet lost =
-          ordinalsOf(site, history, name -> !present.contains(NAME_HASH.hashBytes(name).asLong()));
-      for (List<Integer> some : Lists.partition(lost.stream().boxed().toList(), BLANKING_NAMES)) {
-        BitSet ordinals = new BitSet();
-        some.forEach(ordinals::set);
-        blank(site, history, ordinals, _ -> {});
-        Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
-        blanking.addListsBuilder().setHistory(history).addAllOrdinals(some);
-        // No ordinal is negative, so no erasure has the same hash.
-        publish(site, blanking, Iterables.concat(List.of(-1 - history), some));
-      }
+      blankIn(
+          site, history, goes.and(name -> !present.contains(NAME_HASH.hashBytes(name).asLong())));
     }
-    site.forgottenHistories = site.history;
+  }
+
+  /** Blanks such names in every history of a site that serves no more. */
+  void blankAll(Site site, Predicate<byte[]> goes) {
+    for (int history = 0; history <= site.history; history++) {
+      blankIn(site, history, goes);
+    }
+  }
+
+  private void blankIn(Site site, int history, Predicate<byte[]> goes) {
+    List<Integer> all = ordinalsOf(site, history, goes).stream().boxed().toList();
+    for (List<Integer> some : Lists.partition(all, BLANKING_NAMES)) {
+      BitSet ordinals = new BitSet();
+      some.forEach(ordinals::set);
+      blank(site, history, ordinals, _ -> {});
+      Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
+      blanking.addListsBuilder().setHistory(history).addAllOrdinals(some);
+      List<Integer> shared = some.stream().filter(ordinal -> ordinal < site.keptPatients).toList();
+      if (history == site.history - 1 && !shared.isEmpty()) {
+        blanking.addListsBuilder().setHistory(site.history).addAllOrdinals(shared);
+      }
+      // No ordinal is negative, so no erasure has the same hash.
+      publish(site, blanking, Iterables.concat(List.of(-1 - history), some));
+    }
   }
 
   /**

@@ -15,7 +15,11 @@ import org.halvern.ledger.wire.Report;
 import org.halvern.model.Refusal;
 
 /** Turns what sites report into site versions. */
-record Reports(DirectoryStore directory, Corrections corrections, SnapshotChain chain) {
+record Reports(
+    DirectoryStore directory,
+    Corrections corrections,
+    SnapshotChain chain,
+    FormerNames formerNames) {
   /**
    * Moves the site forward if the report extends what the ledger holds. A stale, repeated or forked
    * report changes nothing; the site sees which it was from the standing that it gets back.
@@ -57,9 +61,7 @@ record Reports(DirectoryStore directory, Corrections corrections, SnapshotChain 
           continue;
         }
         if (!note.hasOutcome()) {
-          if (directory.erase(site, note.getErasedPatientsList())) {
-            site.lostNamesBlankedThrough = chain.newestSequence();
-          }
+          formerNames.erase(site, note.getErasedPatientsList());
         } else if (note.getOutcome().getState() == Outcome.State.WAITING) {
           corrections.admit(site, note.getOutcome());
           arrived.add(note.getOutcome());
@@ -104,9 +106,18 @@ record Reports(DirectoryStore directory, Corrections corrections, SnapshotChain 
   /** Lets a site that was restored from an older backup report again, with what it has left. */
   void acceptLoss(Site site, AcceptLoss loss) {
     requireAt(site, loss);
-    goBack(site, loss.getRestored(), site.losses + 1);
+    int knownLosses = site.losses;
+    // A site that holds the floor may still name an earlier place as its last change.
+    boolean staysAtFloor =
+        loss.getHoldsFloor()
+            && loss.getRestoredLosses() <= knownLosses
+            && loss.getRestored().getPosition() < site.point.getPosition();
+    goBack(
+        site,
+        staysAtFloor ? site.point : loss.getRestored(),
+        Math.max(knownLosses, loss.getHoldsFloor() ? loss.getRestoredLosses() : 0) + 1);
     if (loss.hasRestoredLosses()) {
-      site.noteRestored(loss.getRestoredLosses());
+      site.noteRestored(knownLosses, loss.getRestoredLosses(), loss.getRestoredKeptThroughList());
     }
   }
 

@@ -189,7 +189,7 @@ final class Site {
    * A version of this site, with its patients numbered as the site's replicas now number them.
    * Release 0.1.0 also numbered the patients of refused loads, whom the site never stored, so the
    * first history may not be theirs. A version that may have been lost keeps its own patients, and
-   * is unknown once some of them are erased.
+   * is unknown once some of those whom answers show are blanked.
    *
    * @param sequence that of the snapshot which names it
    */
@@ -246,28 +246,52 @@ final class Site {
 
   /**
    * Notes how far back the loss that was just accepted goes. A history from before earlier losses
-   * parts from the last one where those did.
+   * parts from the last one where those did. So does one with losses that this ledger never knew.
+   *
+   * @param logged how far back the restored history's own losses went
    */
-  void noteRestored(int restoredLosses) {
+  void noteRestored(int knownLosses, int restoredLosses, List<Long> logged) {
     long kept = point.getPosition();
-    for (int loss = restoredLosses; loss < losses - 1; loss++) {
-      kept = Math.min(kept, keptBy(keptThrough, loss));
+    for (int loss = 0; loss < knownLosses; loss++) {
+      long known = keptBy(keptThrough, loss);
+      if (loss >= restoredLosses) {
+        kept = Math.min(kept, known);
+      } else if (loss < logged.size() && logged.get(loss) != known) {
+        kept = Math.min(kept, Math.min(known, logged.get(loss)));
+      }
+    }
+    if (losses - 1 > knownLosses) {
+      adoptLosses(logged, knownLosses, losses - 1);
     }
     List<Long> all = new ArrayList<>(keptThrough);
     all.addAll(Collections.nCopies(losses - 1 - all.size(), 0L));
     all.add(kept);
     keptThrough = List.copyOf(all);
     deepenLastLoss(kept);
+    if (!logged.isEmpty()) {
+      trustDepthOfLastLoss();
+    }
+  }
+
+  /** Once the site's own log has told it. Zero stands for a depth that nobody knows. */
+  void trustDepthOfLastLoss() {
+    if (lossList.getLast().getPosition() > 0) {
+      latestLossPosition = OptionalLong.of(lossList.getLast().getPosition());
+    }
   }
 
   /** Takes the site's word for how far back the losses went that the ledger had forgotten. */
   void noteForgottenLosses(int knownLosses, List<Long> logged) {
-    for (int loss = 0; loss < losses; loss++) {
+    adoptLosses(logged, knownLosses, losses);
+  }
+
+  private void adoptLosses(List<Long> logged, int knownLosses, int loggedLosses) {
+    for (int loss = 0; loss < loggedLosses; loss++) {
       if (loss >= knownLosses || keptBy(logged, loss) != keptBy(keptThrough, loss)) {
         deepenLastLoss(keptBy(logged, loss));
       }
     }
-    keptThrough = logged.stream().limit(losses).toList();
+    keptThrough = logged.stream().limit(loggedLosses).toList();
   }
 
   private static long keptBy(List<Long> keptThrough, int loss) {

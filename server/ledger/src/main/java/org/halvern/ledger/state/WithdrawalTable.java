@@ -1,5 +1,7 @@
 package org.halvern.ledger.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
@@ -20,6 +22,7 @@ import org.halvern.model.Ranges;
 import org.halvern.model.Refusal;
 import org.halvern.model.WithdrawalKey;
 import org.halvern.model.Withdrawals;
+import org.halvern.model.WrappedKey;
 
 /**
  * The ledger's list of withdrawals, and whether it can be trusted. Sites get it sealed with the
@@ -79,6 +82,10 @@ final class WithdrawalTable {
     return list.id();
   }
 
+  boolean erases(byte[] name) {
+    return list.erases(new String(name, UTF_8));
+  }
+
   long sealedDigest() {
     return sealed.id().digest();
   }
@@ -130,13 +137,16 @@ final class WithdrawalTable {
   WithdrawalsNow takeBallot(ByteString offeredKey, boolean isPaired) {
     requireSure(recovery.epoch(), 0);
     byte[] key = keptKeyOr(offeredKey);
-    if (!offeredKey.equals(ByteString.copyFrom(key)) && !lastRebuild().getLostSecret()) {
+    if (!leadsTo(key, offeredKey) && !lastRebuild().getLostSecret()) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           "earlier withdrawals were made with another secret than the ledger's leader has. "
               + PUT_SECRET_BACK);
     }
     store.put(KEY, key);
+    if (isPaired) {
+      wrapKeyUnder(offeredKey);
+    }
     long floor = isPaired ? Withdrawals.FIRST_PAIRED_BALLOT : 0;
     Withdrawals next = list.withBallotAbove(Math.max(floor, store.getLong(SKIPPED_BALLOTS)));
     merge(key().seal(next.beyond(list)), Withdrawals.MAX_PATIENTS);
@@ -213,7 +223,7 @@ final class WithdrawalTable {
     if (site.retired || news.id().digest() == 0) {
       return;
     }
-    byte[] key = keptKeyOr(offeredKey);
+    byte[] key = keptKeyOr(unwrapped(news, offeredKey));
     boolean isAsked = site.unheard || site.lossPending;
     if ((isAsked && lastRebuild().getLostSecret()) || new WithdrawalKey(key).hasSealed(news)) {
       store.put(KEY, key);
@@ -256,6 +266,31 @@ final class WithdrawalTable {
       }
     }
     return reply.build();
+  }
+
+  /**
+   * After the secret was lost, it lets a ledger that has only the new one read the sites' lists.
+   */
+  void wrapKeyUnder(ByteString offeredKey) {
+    byte[] key = store.get(KEY);
+    if (key != null
+        && lastRebuild().getLostSecret()
+        && !offeredKey.isEmpty()
+        && !leadsTo(key, offeredKey)) {
+      merge(WrappedKey.entriesOf(key, offeredKey.toByteArray()), Integer.MAX_VALUE);
+    }
+  }
+
+  private boolean leadsTo(byte[] key, ByteString offered) {
+    ByteString wanted = ByteString.copyFrom(key);
+    return offered.equals(wanted) || unwrapped(sealed, offered).equals(wanted);
+  }
+
+  /** The offered key itself, unless the entries hold another for it. */
+  private static ByteString unwrapped(Withdrawals entries, ByteString offered) {
+    return offered.isEmpty()
+        ? offered
+        : WrappedKey.in(entries, offered.toByteArray()).map(ByteString::copyFrom).orElse(offered);
   }
 
   private byte[] keptKeyOr(ByteString offered) {

@@ -106,6 +106,21 @@ class LateActsTest {
   }
 
   @Test
+  void aRebuildVoidsNeitherALaterTokenNorALaterEpoch() throws IOException {
+    String beforeToken = rebuildTurn();
+    assertThat(send("PUT", "tokens/di", termsOf("di"), turn())).isEqualTo(200);
+    assertThat(rebuild(beforeToken)).isEqualTo(409);
+
+    String beforeRebuild = rebuildTurn();
+    Turn.Builder lost = decode(beforeRebuild).toBuilder();
+    lost.getMarkBuilder().setHash(lost.getMark().getHash() + 1);
+    assertThat(rebuild(Base64.getUrlEncoder().encodeToString(lost.build().toByteArray())))
+        .isEqualTo(409);
+    assertThat(rebuild(rebuildTurn())).isEqualTo(200);
+    assertThat(rebuild(beforeRebuild)).isEqualTo(409);
+  }
+
+  @Test
   void whatShowsOrDestroysNeedsAWholeTurn() throws IOException {
     assertThat(
             List.of(
@@ -136,6 +151,18 @@ class LateActsTest {
   private static String turn() throws IOException {
     return LedgerCluster.field(
         cluster.httpWith(GATEWAY, "POST", HttpServer.TURNS_PATH, "", "Accept", "*/*"), "turn");
+  }
+
+  private static String rebuildTurn() throws IOException {
+    return LedgerCluster.field(
+        cluster.http(cluster.leader(), "POST", "/v1/admin/rebuild/turns", ""), "turn");
+  }
+
+  private static int rebuild(String turn) throws IOException {
+    String[] headers = {RequestKey.HEADER, RequestKey.fresh().text(), HttpServer.TURN_HEADER, turn};
+    return cluster
+        .httpWith(cluster.leader(), "POST", "/v1/admin/rebuild", "{\"voidTokens\": true}", headers)
+        .statusCode();
   }
 
   private static int sendBare(String method, String path, String body) throws IOException {

@@ -63,6 +63,8 @@ public final class HttpServer implements AutoCloseable {
   /** Where gateways and ledger nodes give turns out. */
   public static final String TURNS_PATH = "/v1/admin/turns";
 
+  public static final String REBUILD_TURNS_PATH = "/v1/admin/rebuild/turns";
+
   /** On {@code /health} that was given a key: whether a request with it is being served. */
   public static final String WORKING_HEADER = "Halvern-Working";
 

@@ -1,5 +1,7 @@
 package org.halvern.formats.dataset;
 
+import java.util.Optional;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Settles the decimal mark of results in text that have two readings, as "1,250 mg/dL" has, by the
- * source's other numbers that are written out. Any thread may tell it of one.
+ * source's other texts. Any thread may tell it of one.
  */
 public final class TextMarks {
   // Among the kept notes.
@@ -32,6 +34,13 @@ public final class TextMarks {
 
   private final Map<String, String> earlier;
   private final Set<DecimalMark> seen = ConcurrentHashMap.newKeySet();
+
+  /** Those by which texts with two readings would be read, if no other text shows one. */
+  private final Set<DecimalMark> presumed = ConcurrentHashMap.newKeySet();
+
+  /** Those of numeric cells. A spreadsheet respells them and not the texts, so they only object. */
+  private final Set<DecimalMark> ofCells = ConcurrentHashMap.newKeySet();
+
   private volatile boolean hasTwoReadings;
   private volatile boolean hasCommaOrList;
   private volatile @Nullable DecimalMark settled;
@@ -54,8 +63,8 @@ public final class TextMarks {
     for (String column : columns) {
       if (TYPED_COLUMNS.contains(column) && row.numbers().showMark()) {
         String number = row.literal(column);
-        if (number.contains(",") || (number.contains(".") && !seen.contains(DecimalMark.POINT))) {
-          noteNumber(number, /* needsMark= */ false);
+        if (number.contains(",") || (number.contains(".") && !ofCells.contains(DecimalMark.POINT))) {
+          markOf(number).ifPresent(ofCells::add);
         }
       }
       String text = TextResults.FREE_COLUMNS.contains(column) ? row.literal(column) : "";
@@ -64,7 +73,9 @@ public final class TextMarks {
             TYPED_COLUMNS.stream()
                 .filter(columns::contains)
                 .allMatch(typed -> row.text(typed).isEmpty());
-        noteNumbers(text, row.notation(), isRead);
+        if (noteNumbers(text, row.notation(), isRead)) {
+ presumed.add(row.decimalMarkOf(column));
+}
       }
     }
   }
@@ -86,30 +97,38 @@ public final class TextMarks {
         && TextResults.amount(text, DecimalMark.POINT) != null;
   }
 
-  private void noteNumbers(String text, Notation notation, boolean isRead) {
+  /** Returns whether the text needs the mark. */
+  private boolean noteNumbers(String text, Notation notation, boolean isRead) {
     if (notation.decimalMark() != DecimalMark.COMMA && MAY_BE_LIST.matcher(text).matches()) {
       if (notation.decimalMark() == null) {
         hasCommaOrList = true;
       }
-      return;
+      return false;
     }
     // A unit such as mL/min/1.73m2 has a point in every country.
     Matcher number =
         NUMBER.matcher(text).region(0, text.contains("/") ? text.indexOf('/') : text.length());
+    boolean isUnclear = false;
     while (number.find()) {
-      noteNumber(number.group(), isRead && notation.decimalMark() == null);
+      String digits = number.group().replace('\u2212', '-');
+      Optional<DecimalMark> mark = markOf(digits);
+      mark.ifPresent(seen::add);
+      isUnclear |=
+          mark.isEmpty()
+              && Double.compare(WrittenNumbers.read(digits, DecimalMark.POINT), WrittenNumbers.read(digits, DecimalMark.COMMA)) != 0;
     }
+    if (isUnclear && isRead && notation.decimalMark() == null) {
+      hasTwoReadings = true;
+      return true;
+    }
+    return false;
   }
 
-  private void noteNumber(String number, boolean needsMark) {
-    String digits = number.replace('\u2212', '-');
-    double byPoint = WrittenNumbers.read(digits, DecimalMark.POINT);
-    double byComma = WrittenNumbers.read(digits, DecimalMark.COMMA);
-    if (Double.isNaN(byPoint) != Double.isNaN(byComma)) {
-      seen.add(Double.isNaN(byPoint) ? DecimalMark.COMMA : DecimalMark.POINT);
-    } else if (needsMark && Double.compare(byPoint, byComma) != 0) {
-      hasTwoReadings = true;
-    }
+  /** The one mark with which this is a number. */
+  private static Optional<DecimalMark> markOf(String digits) {
+    boolean byPoint = !Double.isNaN(WrittenNumbers.read(digits, DecimalMark.POINT));
+    boolean byComma = !Double.isNaN(WrittenNumbers.read(digits, DecimalMark.COMMA));
+    return byPoint == byComma ? Optional.empty() : Optional.of(byPoint ? DecimalMark.POINT : DecimalMark.COMMA);
   }
 
   /** Comes once all of the load's texts are noted, and before any gives an event. */
@@ -122,7 +141,7 @@ public final class TextMarks {
         seen.add(mark);
       }
     }
-    boolean isInDoubt = seen.size() > 1 || (hasCommaOrList && !seen.contains(DecimalMark.COMMA));
+    boolean isInDoubt = Sets.union(seen.isEmpty() ? presumed : seen, ofCells).size() > 1 || (hasCommaOrList && !seen.contains(DecimalMark.COMMA));
     if (isInDoubt
         && (hasTwoReadings
             || (settled == null && seen.isEmpty() && earlier.containsKey(TWO_READINGS)))) {

@@ -46,12 +46,12 @@ class WrittenResultsTest {
   }
 
   @Test
-  void soDoTheNumbersThatTheFileSpellsOut() throws IOException {
-    assertThat(values(load(",,,\"<1,005\"", ",\"1,5\",,")))
-        .containsExactlyInAnyOrder("<1.005", "1.5");
-    assertThat(values(load(",,,>10.000", ",\"1,5\",,"))).containsExactlyInAnyOrder(">10000", "1.5");
-    assertThat(load(",,,\"1,250 mg/dL\"", ",,,\"1,3 mg/dL\"", ",1.5,,").intake.declared().stops())
-        .hasSize(1);
+  void numbersThatContradictATextsReadingStopTheLoad() throws IOException {
+    for (String text : List.of(",,,\"<1,005\"", ",,,>10.000")) {
+      assertThat(load(text, ",\"1,5\",,").intake.declared().stops()).singleElement().asString().contains("--decimal");
+      assertThat(load(text, ",1.5,,").intake.declared().stops()).isEmpty();
+    }
+    assertThat(load(",,,\"1,250 mg/dL\"", ",,,\"1,3 mg/dL\"", ",1.5,,").intake.declared().stops()).hasSize(1);
   }
 
   @Test

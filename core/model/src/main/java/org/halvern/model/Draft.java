@@ -7,26 +7,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** A file that gets its real name only once it is whole. Closing deletes it if it has not. */
 public record Draft(Path path) implements AutoCloseable {
   /** No command is silent for this long, so the writer of such a draft was killed. */
   private static final Duration ABANDONED_AFTER = Duration.ofHours(12);
 
-  /** Drafts may hold patients' data, so not even a signal may leave them behind. */
-  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
-
-  static {
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> OPEN.forEach(path -> path.toFile().delete())));
-  }
-
   /** An empty one, which only its owner can read. Abandoned ones in that folder are deleted. */
   public static Draft in(Path folder) throws IOException {
     Path path = Files.createTempFile(folder, "draft-", ".partial");
-    OPEN.add(path);
+    // It may hold patients' data, so not even a signal may leave it behind.
+    path.toFile().deleteOnExit();
     // Both times are by the file system's clock, which may not be this machine's.
     long longAgo = path.toFile().lastModified() - ABANDONED_AFTER.toMillis();
     for (File other : allIn(folder)) {
@@ -62,6 +53,5 @@ public record Draft(Path path) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(path);
-    OPEN.remove(path);
   }
 }

@@ -1,9 +1,9 @@
 package org.halvern.formats.dataset;
 
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -63,7 +63,8 @@ public final class TextMarks {
     for (String column : columns) {
       if (TYPED_COLUMNS.contains(column) && row.numbers().showMark()) {
         String number = row.literal(column);
-        if (number.contains(",") || (number.contains(".") && !ofCells.contains(DecimalMark.POINT))) {
+        if (number.contains(",")
+            || (number.contains(".") && !ofCells.contains(DecimalMark.POINT))) {
           markOf(number).ifPresent(ofCells::add);
         }
       }
@@ -74,8 +75,8 @@ public final class TextMarks {
                 .filter(columns::contains)
                 .allMatch(typed -> row.text(typed).isEmpty());
         if (noteNumbers(text, row.notation(), isRead)) {
- presumed.add(row.decimalMarkOf(column));
-}
+          presumed.add(row.decimalMarkOf(column));
+        }
       }
     }
   }
@@ -115,7 +116,10 @@ public final class TextMarks {
       mark.ifPresent(seen::add);
       isUnclear |=
           mark.isEmpty()
-              && Double.compare(WrittenNumbers.read(digits, DecimalMark.POINT), WrittenNumbers.read(digits, DecimalMark.COMMA)) != 0;
+              && Double.compare(
+                      WrittenNumbers.read(digits, DecimalMark.POINT),
+                      WrittenNumbers.read(digits, DecimalMark.COMMA))
+                  != 0;
     }
     if (isUnclear && isRead && notation.decimalMark() == null) {
       hasTwoReadings = true;
@@ -128,7 +132,9 @@ public final class TextMarks {
   private static Optional<DecimalMark> markOf(String digits) {
     boolean byPoint = !Double.isNaN(WrittenNumbers.read(digits, DecimalMark.POINT));
     boolean byComma = !Double.isNaN(WrittenNumbers.read(digits, DecimalMark.COMMA));
-    return byPoint == byComma ? Optional.empty() : Optional.of(byPoint ? DecimalMark.POINT : DecimalMark.COMMA);
+    return byPoint == byComma
+        ? Optional.empty()
+        : Optional.of(byPoint ? DecimalMark.POINT : DecimalMark.COMMA);
   }
 
   /** Comes once all of the load's texts are noted, and before any gives an event. */
@@ -141,7 +147,9 @@ public final class TextMarks {
         seen.add(mark);
       }
     }
-    boolean isInDoubt = Sets.union(seen.isEmpty() ? presumed : seen, ofCells).size() > 1 || (hasCommaOrList && !seen.contains(DecimalMark.COMMA));
+    boolean isInDoubt =
+        Sets.union(seen.isEmpty() ? presumed : seen, ofCells).size() > 1
+            || (hasCommaOrList && !seen.contains(DecimalMark.COMMA));
     if (isInDoubt
         && (hasTwoReadings
             || (settled == null && seen.isEmpty() && earlier.containsKey(TWO_READINGS)))) {

@@ -48,10 +48,14 @@ class WrittenResultsTest {
   @Test
   void numbersThatContradictATextsReadingStopTheLoad() throws IOException {
     for (String text : List.of(",,,\"<1,005\"", ",,,>10.000")) {
-      assertThat(load(text, ",\"1,5\",,").intake.declared().stops()).singleElement().asString().contains("--decimal");
+      assertThat(load(text, ",\"1,5\",,").intake.declared().stops())
+          .singleElement()
+          .asString()
+          .contains("--decimal");
       assertThat(load(text, ",1.5,,").intake.declared().stops()).isEmpty();
     }
-    assertThat(load(",,,\"1,250 mg/dL\"", ",,,\"1,3 mg/dL\"", ",1.5,,").intake.declared().stops()).hasSize(1);
+    assertThat(load(",,,\"1,250 mg/dL\"", ",,,\"1,3 mg/dL\"", ",1.5,,").intake.declared().stops())
+        .hasSize(1);
   }
 
   @Test

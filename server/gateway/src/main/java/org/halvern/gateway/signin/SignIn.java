@@ -26,7 +26,7 @@ public final class SignIn implements Authenticator {
   public static void serve(NodeContext node, IssuedTokens issued) {
     var signIn = new SignIn(node, issued);
     node.http().alsoAccept(signIn);
-    new SignInRoutes(signIn::configured, new Endings()).addTo(node.http());
+    new SignInRoutes(signIn::configured, new SignOuts()).addTo(node.http());
     Runnable look = () -> Thread.startVirtualThread(signIn::keepKeysFresh);
     var _ = node.timer().scheduleWithFixedDelay(look, 0, LOOK_PERIOD_SECONDS, TimeUnit.SECONDS);
   }

@@ -40,7 +40,7 @@ import org.halvern.node.http.Json;
  * The code flow with PKCE, for the workbench. The page keeps the state and the verifier, and talks
  * only to its gateway, so the issuer need not allow calls from browsers.
  */
-record SignInRoutes(Supplier<Optional<AccessTokens>> configured, Endings endings) {
+record SignInRoutes(Supplier<Optional<AccessTokens>> configured, SignOuts signOuts) {
   private static final int MAX_BODY_BYTES = 32 << 10;
 
   void addTo(HttpServer http) {
@@ -114,9 +114,9 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured, Endings endings
     JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("accessToken", "end"));
     JWTClaimsSet token = tokens().verify(text(body, "accessToken"));
     if (body.path("end").booleanValue()) {
-      endings.add(token);
+      signOuts.add(token);
     }
-    Json.send(request, 200, Map.of("last", endings.last(token)));
+    Json.send(request, 200, Map.of("last", signOuts.last(token)));
   }
 
   private static AuthorizationGrant grant(JsonNode body) {

@@ -11,7 +11,7 @@ import java.util.UUID;
  * The latest sign-out of each session, by which a page of this gateway learns of one at another. An
  * issuer that names no session has one for each person.
  */
-final class Endings {
+final class SignOuts {
   private static final int MOST_SESSIONS = 10_000;
 
   private final Cache<List<String>, String> latest =

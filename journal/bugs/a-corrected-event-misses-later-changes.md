@@ -1,11 +1,9 @@
-# A corrected FHIR event misses some later changes (open)
+# A corrected FHIR event missed some later changes
 
-**Found by** a model testing this release's changes to loads.
-
-**How it shows.** A result with a corrected time stays `preliminary`, and gets no `interpretation`. One with a corrected unit keeps its value when the server amends that. A stay that is corrected from an export made before it ended is open again. No load stops.
-
-**Cause.** Most tags belong to no `RowField`, and the value and unit share one. A correction does not say which form of its row it was made from, so all that differs from the stored one counts as corrected.
-
-**Why it is open.** A value that follows beside a corrected unit may be in the other unit, so that needs a stop. Tags need a digest each. An older export needs a mark that it carries.
-
-**Test.** In `CorrectionsHoldTest`, marked as known bugs: `aCorrectedEventGetsItsSourcesLaterTags`, `aCorrectedUnitDoesNotHideAnAmendedValue` and `aCorrectionFromBeforeAStayEndedDoesNotOpenIt`.
+- **Found by** a model testing this release's changes to loads.
+- **How it showed.** A result with a corrected time stayed `preliminary`, and got no `interpretation`. One with a corrected unit kept its value when the server amended that.
+- **Cause.** Most tags belonged to no `RowField`, and the value and unit shared one.
+- **Fix.** `RowFields` keeps a digest of each field and each tag, and `CarriedCorrection` merges all alike. Where one side changed the value and the other the unit, the load stops.
+- **Wrong guesses.** With the tags `version` and `updated` as fields, every new version made a racing load start again. Stopping when a row gains its first unit stopped the upgrade's reload.
+- **Cost.** 13 characters for each tag of a corrected event, and more revisions that loads raise.
+- **Tests.** `CorrectionsHoldTest`: `aCorrectedEventGetsItsSourcesLaterTags`, `aCorrectedTagOutranksItsSourceWhileTheOthersFollow`, `anAmendedValueBesideACorrectedUnitStopsOnce`.

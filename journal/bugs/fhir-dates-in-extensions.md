@@ -10,6 +10,6 @@
 
 **What else was weighed.** Writing the asserted date over `recordedDate` is simpler, but release 0.1 derived ids from that element. `relative-date` needs another resource's date, and is not read.
 
-**Cost.** Extensions are parsed, which was not timed. Resources that 0.4.0 kept have lost theirs, so the first delta stops if any is a diagnosis with no onset.
+**Cost.** Extensions are parsed, which was not timed. Resources that 0.4.0 kept have lost theirs, so the first delta stops if any is a diagnosis with no onset, and the delta shows that the server writes such dates. At first it stopped without that sign, which was needless; the test now asks for both outcomes.
 
 **Test.** Three examples in `fhir-rules.txt`, and `MisreadByLastReleaseTest`.

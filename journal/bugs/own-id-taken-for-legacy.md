@@ -4,5 +4,6 @@
 - **How it showed.** Events of files and writes with ids such as `hospA-lab-0000123` went with `--instead-of legacy`.
 - **Cause.** As for [a moved event](upgrade-drops-moved-event.md): it went by the id's shape.
 - **Fix.** The same. Such events no longer stop later loads of the source either.
-- **Cost.** `unload --source legacy` still goes by shape, and the manual says so.
+- **Again.** `unload --source legacy` has only the shape to go by. It now hands ids with a long number to the source `legacy-own-ids`, and says so. A narrower `isLegacy` would have changed how old entries replay.
+- **Cost.** By calculation, a few in 100,000 of a data set's events go there too. A feed's wholly random ids cannot be told apart.
 - **Test.** `UpgradeReloadTest.anIdOfTheSitesOwnIsNotTakenForADataSets`.

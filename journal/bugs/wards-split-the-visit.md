@@ -8,6 +8,6 @@
 
 **Fix.** `WholeVisits` gives each row the outermost Encounter, even one that the export lacks. It runs after the dates are settled, since an undated row is better dated by its ward.
 
-**Cost.** A dealt load puts all wards of a stay at one site. A corrected event keeps the visit that its correction has.
+**Cost.** A dealt load puts all wards of a stay at one site. An event that was corrected under 0.4.0 follows if the site still has its first revision, and otherwise stops the load. No test shows that stop.
 
 **Test.** `FhirRulesTest.encountersThatArePartsOfOneAreOneVisitAtOneSite`.

@@ -1,5 +1,6 @@
 package org.halvern.cli.load;
 
+import org.halvern.formats.EventFileReader;
 import static org.halvern.cli.common.HalvernCommand.counted;
 
 import java.io.Closeable;
@@ -55,7 +56,7 @@ final class EventFileChecks implements Closeable {
     }
   }
 
-  void endFile(String name, List<String> ignoredColumns) {
+  void endFile(String name, EventFileReader rows) { rows.remark().ifPresent(remarks::add); List<String> ignoredColumns = rows.ignoredColumns();
     if (!ignoredColumns.isEmpty()) {
       remarks.add(name + ": ignored columns: " + String.join(", ", ignoredColumns));
     }

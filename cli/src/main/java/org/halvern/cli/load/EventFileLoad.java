@@ -178,7 +178,7 @@ record EventFileLoad(
               stream.write(event.with(details.isNone() ? onlySource : details.withSource(source)));
             },
             stream);
-        checks.endFile(file.name, rows.ignoredColumns());
+        checks.endFile(file.name, rows);
       }
     }
     checks.finish();

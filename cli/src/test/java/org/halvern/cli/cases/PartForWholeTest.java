@@ -120,7 +120,16 @@ final class PartForWholeTest {
         .isEqualTo(2);
   }
 
-  private static Run replace(Path input) {
+  @Test
+void aTableThatEndsInsideALineGetsARemark() throws IOException {
+Path data = sites.omop("1,p1,180");
+assertThat(replace(data).succeeded().out()).doesNotContain("line break");
+Path table = data.resolve("measurement.csv");
+Files.writeString(table, Files.readString(table).strip());
+assertThat(replace(data).succeeded().out()).contains("measurement.csv: the last row has no line break");
+}
+
+private static Run replace(Path input) {
     return sites.load(input, "--source", "old", "--replace");
   }
 

@@ -189,13 +189,15 @@ final class UpgradeReloadTest {
   }
 
   @Test
-  @KnownBug("the feed's event")
+  
   void norDoesItGoWhenTheRestIsUnloaded() {
     sites.write("a", EventFields.of("hospA-lab-0000123", 1, "p1", "LAB", 0, 180, ""));
 
     sites.run("unload", "--site", "a", "--source", "legacy");
 
     assertThat(sites.with("LAB")).as("the feed's event").containsExactly("p1 180.0");
+sites.run("unload", "--site", "a", "--source", "legacy-own-ids").succeeded();
+assertThat(sites.with("LAB")).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.halvern.formats;
 
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +37,7 @@ public final class EventFileReader implements Closeable {
   private final Notation notation;
   private final int[] positions = new int[LABELS.size()];
 
-  private List<String> columns = List.of();
+  private List<String> columns = List.of(); private Optional<String> remark = Optional.empty();
 
   /** Whether the header shows that the file pads its cells, so that a space marks nothing. */
   private boolean padded;
@@ -66,9 +67,10 @@ public final class EventFileReader implements Closeable {
           for (Event hint : row.hints) {
             hints.write(hint);
           }
-          sink.write(row.event);
-        });
-  }
+          sink.write(row.event); }); remark = rows.remark(); }
+
+/** What the user should know of the file, once all of it is read. */
+public Optional<String> remark() { return remark; }
 
   /** The header's other columns, among which a misspelt one may hide. */
   public List<String> ignoredColumns() {

@@ -305,7 +305,8 @@ public final class FhirImport {
     if (resource.has(Bundles.DELETED) || type.equals(Bundles.TYPE)) {
       return new Read(type, id, resource, staged, List.of(), false, "", List.of());
     }
-    Converted converted = converted(resources, resource, manifests.time());
+    if (intake.hasOtherRules() && resource.has(Extensions.DATE)) { lacks.noteDateInExtension(); }
+Converted converted = converted(resources, resource, manifests.time());
     return new Read(
         type,
         id,

@@ -20,6 +20,7 @@ final class Lacks {
 
   private final Set<String> deletedPatients = new HashSet<>();
   private boolean hasLostExtensions;
+private boolean serverDatesByExtensions;
 
   synchronized void noteDeleted(List<String> patients) {
     deletedPatients.addAll(patients);
@@ -29,7 +30,9 @@ final class Lacks {
     hasLostExtensions = true;
   }
 
-  synchronized void note(String type, Export export, Place place) {
+  synchronized void noteDateInExtension() { serverDatesByExtensions = true; }
+
+synchronized void note(String type, Export export, Place place) {
     counts.add(type);
     stops.computeIfAbsent(
         type,
@@ -57,10 +60,10 @@ final class Lacks {
                   + " or give --yes to keep their events, with no birth or sex")
               .formatted(deletedPatients.size()));
     }
-    if (hasLostExtensions) {
+    if (hasLostExtensions && serverDatesByExtensions) {
       declared.stop(
           "Release 0.4 kept diagnoses of this source that have no onset, and dropped their extensions, which may have dated them."
-              + " Send a whole export with --replace, or give --yes if the server writes no assertedDate");
+              + " This export has such dates. Send a whole one with --replace, or give --yes to leave those diagnoses as they are");
     }
     for (Multiset.Entry<String> type : counts.entrySet()) {
       declared.stop(String.valueOf(stops.get(type.getElement())));

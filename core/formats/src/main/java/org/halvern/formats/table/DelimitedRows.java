@@ -1,5 +1,6 @@
 package org.halvern.formats.table;
 
+import java.util.Optional;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -100,7 +101,11 @@ public final class DelimitedRows extends FileRows {
     return piece == null ? null : new Part(piece.text().length(), seen -> new Rows(piece, seen));
   }
 
-  /** The header's names in lower case; none if the file is empty. */
+  @Override
+public Optional<String> remark() {
+return texts.endsInsideLine() ? Optional.of(name + ": the last row has no line break, so check that the file was not cut short") : Optional.empty(); }
+
+/** The header's names in lower case; none if the file is empty. */
   public List<String> columns() {
     return columns;
   }

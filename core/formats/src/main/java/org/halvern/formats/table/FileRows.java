@@ -1,5 +1,6 @@
 package org.halvern.formats.table;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -84,7 +85,10 @@ public abstract class FileRows extends Row {
     return bad(line(), position, problem);
   }
 
-  /** Reads every row on this thread. */
+  /** What the user should know of the file, once all of it is read. */
+public Optional<String> remark() { return Optional.empty(); }
+
+/** Reads every row on this thread. */
   final void read(Table.RowSink sink) throws IOException {
     for (Part part = nextPart(); part != null; part = nextPart()) {
       for (Cursor rows = part.open(numbers()); rows.next(); ) {

@@ -37,7 +37,7 @@ final class RowTexts {
   private long linesAbove;
   private int cut;
   private long linesAtCut;
-  private boolean ended;
+  private boolean ended; private boolean endsInsideLine;
 
   /**
    * @param padded whether spaces may stand before a cell's quote
@@ -60,8 +60,7 @@ final class RowTexts {
         if (length - cut > DelimitedRows.MAX_ROW_CHARS) {
           throw new TooLong();
         } else if (!read()) {
-          ended = true;
-          cut = length;
+          ended = true; endsInsideLine = length > 0 && text[length - 1] != '\n' && text[length - 1] != '\r'; cut = length;
           break;
         }
         scan();
@@ -73,7 +72,9 @@ final class RowTexts {
     }
   }
 
-  private boolean read() throws IOException {
+  boolean endsInsideLine() { return endsInsideLine; }
+
+private boolean read() throws IOException {
     if (text.length < length + CHARS_A_READ) {
       text = Arrays.copyOf(text, 2 * (length + CHARS_A_READ));
     }

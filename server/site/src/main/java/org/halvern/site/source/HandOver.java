@@ -1,5 +1,6 @@
 package org.halvern.site.source;
 
+import org.halvern.formats.source.StoredIds;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Locale;
@@ -62,7 +63,13 @@ public final class HandOver {
     }
   }
 
-  private static SourceRows holdsOf(String holder) {
+  /** Only its id tells an event of release 0.1's data sets, so those in doubt stay. */
+public void spareOwnIdsAmongLegacy(NewestRows stored, Consumer<Event> add) {
+stored.scan(LegacyEvents.ROWS, stored.new Marks(), _ -> true, row -> {
+if (StoredIds.mayBeMadeUp(row.event().id())) { add.accept(give(row.event(), SourceNames.SPARED_OF_LEGACY)); } });
+}
+
+private static SourceRows holdsOf(String holder) {
     return SourceRows.named(holder).retractions().where(Hold::mayBeOne);
   }
 
@@ -109,10 +116,10 @@ public final class HandOver {
                 held ->
                     String.format(
                         Locale.ROOT,
-                        "  Events that stay, as they were also %s: %,d",
+                        "  Events that stay, as they were %s: %,d",
                         held.getKey().equals(OVER_HTTP)
-                            ? "written over HTTP"
-                            : "loaded as the source " + held.getKey(),
+                            ? "also written over HTTP"
+                            : held.getKey().equals(SourceNames.SPARED_OF_LEGACY) ? "given ids that look like your own; they are now the source " + held.getKey() : "also loaded as the source " + held.getKey(),
                         held.getValue()))
             .toList();
   }

@@ -7,3 +7,4 @@
 - **Cost.** The site counts both sources' rows once. A load that leaves under half of a table needs `--yes`.
 - **What was weighed.** Comparing with the load alone would stop an extract in parts, of which only the last has `--instead-of`.
 - **Test.** `PartForWholeTest`.
+- **Again.** A large delta with no `_since` passed, since `SignsOfDelta` saw only the load's own source. It now gets a sample of the other's rows, taken before the load locks its own folder. That reads those rows once more, which was not timed.

@@ -19,12 +19,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MisreadByLastReleaseTest {
   private static final List<String> SOURCES = List.of("omop", "meds", "fhir");
 
-  private static final String ASSERTED = "{'resourceType':'Condition','id':'late','subject':{'reference':'Patient/15'},"
-+ "'code':{'coding':[{'system':'http://snomed.info/sct','code':'363406005'}]},"
-+ "'extension':[{'url':'http://hl7.org/fhir/StructureDefinition/condition-assertedDate',"
-+ "'valueDateTime':'2024-03-01'}]}\n";
+  private static final String ASSERTED =
+      "{'resourceType':'Condition','id':'late','subject':{'reference':'Patient/15'},"
+          + "'code':{'coding':[{'system':'http://snomed.info/sct','code':'363406005'}]},"
+          + "'extension':[{'url':'http://hl7.org/fhir/StructureDefinition/condition-assertedDate',"
+          + "'valueDateTime':'2024-03-01'}]}\n";
 
-private final TestCluster cluster = new TestCluster();
+  private final TestCluster cluster = new TestCluster();
 
   @AfterEach
   void stop() throws InterruptedException {
@@ -39,9 +40,11 @@ private final TestCluster cluster = new TestCluster();
     assertThat(of("1")).map(Event::code).contains("PERSON:death");
 
     Path asserted = cluster.file("asserted.ndjson", ASSERTED.replace('\'', '"'));
-assertThat(cluster.run("load", "--site", "a", asserted, "--source", "fhir").expect(2).err()).contains("extensions", "--replace");
+    assertThat(cluster.run("load", "--site", "a", asserted, "--source", "fhir").expect(2).err())
+        .contains("extensions", "--replace");
 
-for (String source : SOURCES) { Run load = load(source, isDelta);
+    for (String source : SOURCES) {
+      Run load = load(source, isDelta);
       if (source.equals("omop")) {
         assertThat(load.expect(2).err())
             .containsOnlyOnce("retracted by id")

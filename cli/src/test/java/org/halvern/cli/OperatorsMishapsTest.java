@@ -117,7 +117,6 @@ class OperatorsMishapsTest {
   }
 
   @Test
-  
   void aLastRowWithNoLineBreakGetsARemark() throws Exception {
     Path cut = CLUSTER.file("cut.csv", "patient,code,time,value\np1,ALT,2024-01-01,18");
 

@@ -27,6 +27,7 @@ import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.dataset.VisitMap;
+import org.halvern.formats.kept.RowSample;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -68,6 +69,13 @@ record DataSetLoad(
             ? Map.of()
             : KeptSource.notesOf(
                 pathOf(replaced), new SiteSource(client, sites.getFirst(), replaced), err);
+    RowSample replacedRows =
+        replaced != null
+                && SourceOptions.kindOf(data) == LoadOrder.Kind.RESOURCES
+                && data.format().equals(replacedNotes.get(KeptSource.FORMAT))
+            ? KeptSource.sampleOf(
+                pathOf(replaced), new SiteSource(client, sites.getFirst(), replaced), err)
+            : new RowSample();
     try (var kept = new KeptSource(pathOf(source), err);
         Closer closer = Closer.create()) {
       List<SiteShare> shares = new ArrayList<>();
@@ -96,7 +104,7 @@ record DataSetLoad(
                 : Terms.NOBODY;
         RowStore rows = kept.begin(shares, options.mode(), data.format(), seed, visitFile != null);
         if (replaced != null || shares.stream().allMatch(SiteShare::wasUnloaded)) {
-          rows.takePlaceOf(replacedNotes);
+          rows.takePlaceOf(replacedNotes, replacedRows);
         }
         if (replaced != null && (replacedNotes.isEmpty() || VisitMap.isIn(replacedNotes))) {
           kept.noteReplaced(shares.getFirst().source().sibling(replaced).state());

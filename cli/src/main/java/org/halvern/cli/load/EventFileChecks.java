@@ -1,6 +1,5 @@
 package org.halvern.cli.load;
 
-import org.halvern.formats.EventFileReader;
 import static org.halvern.cli.common.HalvernCommand.counted;
 
 import java.io.Closeable;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.halvern.client.HalvernClient;
+import org.halvern.formats.EventFileReader;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -56,7 +56,9 @@ final class EventFileChecks implements Closeable {
     }
   }
 
-  void endFile(String name, EventFileReader rows) { rows.remark().ifPresent(remarks::add); List<String> ignoredColumns = rows.ignoredColumns();
+  void endFile(String name, EventFileReader rows) {
+    rows.remark().ifPresent(remarks::add);
+    List<String> ignoredColumns = rows.ignoredColumns();
     if (!ignoredColumns.isEmpty()) {
       remarks.add(name + ": ignored columns: " + String.join(", ", ignoredColumns));
     }

@@ -25,6 +25,7 @@ import org.halvern.client.SiteSource.State;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.kept.ChangeIds;
+import org.halvern.formats.kept.RowSample;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
 import org.halvern.formats.source.KeptRows;
@@ -109,6 +110,14 @@ final class KeptSource implements Closeable {
     }
   }
 
+  /** Some of the rows of the source's last load, if this folder made it. */
+  static RowSample sampleOf(Path path, SiteSource source, PrintWriter err) throws IOException {
+    try (var kept = new KeptSource(path, err)) {
+      kept.store = kept.folder.open(kept.folder.newest(List.of(source.state().change())));
+      return RowSample.of(kept.store());
+    }
+  }
+
   /** Deletes the rows that were kept for a source which the site no longer has. */
   static void forget(Path all, SiteSource source, PrintWriter err) throws IOException {
     for (Path path :
@@ -145,7 +154,7 @@ final class KeptSource implements Closeable {
     boolean isConfirmed = folder.isConfirmed(newest);
     restored =
         sites.keySet().stream()
-            .filter(site -> !strangers.contains(site) && hasLost(site, newest, isConfirmed))
+            .filter(site -> hasLost(site, newest, isConfirmed && !strangers.contains(site)))
             .map(SiteSource::site)
             .toList();
     String keptFormat = kept.notes().getOrDefault(FORMAT, format);
@@ -174,6 +183,7 @@ final class KeptSource implements Closeable {
       store = null;
       store = folder.open(0, ChangeIds.next(givesVisits));
       sites.values().forEach(this::noteReplaced);
+      forgetsVisits |= !restored.isEmpty() && !givesVisits && VisitMap.isIn(lastNotes);
       return store;
     }
     if (!deal.equals(kept.notes().get(DEAL))) {
@@ -226,16 +236,18 @@ final class KeptSource implements Closeable {
   /** Where the folder and the sites have parted. To be asked once the load's tables are known. */
   List<String> stops() {
     List<String> stops = new ArrayList<>();
-    // A whole extract owes nothing to the kept rows, but may now be dealt otherwise.
-    for (String site : store().isAfresh() && sites.size() == 1 ? List.<String>of() : restored) {
+    // A whole extract owes nothing to the kept rows. But it may now be dealt otherwise, and the ids
+    // of FHIR's events follow from all loads before it.
+    boolean canReplay = sites.size() == 1 && !"FHIR".equals(notes.get(FORMAT));
+    for (String site : store().isAfresh() && canReplay ? List.<String>of() : restored) {
       stops.add(
           ("site %s has lost loads of this source, as after a restore. This load would not give it"
-                  + " the rows that it had then, so corrections that are sent again could miss theirs."
+                  + " the rows and ids that it had then, so corrections that are sent again could miss theirs."
                   + " %sWith --yes, it gets the newest rows that %s has. Then repeat no older load, and make"
                   + " each correction since the backup anew, from a fresh export")
               .formatted(
                   site,
-                  sites.size() == 1
+                  canReplay
                       ? "Load a whole extract from before those corrections with --replace, and then all that followed it, in order. "
                       : "",
                   path));

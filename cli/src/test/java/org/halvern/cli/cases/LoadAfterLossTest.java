@@ -80,6 +80,35 @@ final class LoadAfterLossTest {
   }
 
   @Test
+  void aWholeExtractStopsWhereItWouldGiveOtherIdsOrLoseItsVisits() throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      Path tables = sites.omop("1,p1,7");
+      sites.load(tables).succeeded();
+      Path backup = sites.backUp();
+      sites.run("unload", "--site", "a", "--source", "omop").succeeded();
+      Path kinds = sites.file("code,kind", "LOCAL_VISIT:URGENT,inpatient");
+      sites.load(tables, "--visits", kinds).succeeded();
+      sites
+          .load(sites.folder("a.ndjson", Fhir.lines(List.of(Fhir.patient("p2", 1, "")))))
+          .succeeded();
+      String dead = Fhir.patient("p2", 2, ",'deceasedDateTime':'2024-03-01'");
+      Path export = sites.folder("a.ndjson", Fhir.lines(List.of(dead)));
+      sites.load(export, "--replace").succeeded();
+
+      sites.restore(backup);
+
+      assertThat(
+              List.of(sites.load(export, "--replace").err(), sites.load(tables, "--replace").err()))
+          .satisfiesExactly(
+              stop -> assertThat(stop).contains("has lost loads", "fresh export"),
+              stop -> assertThat(stop).contains("loaded with --visits"));
+      sites.load(tables, "--replace", "--visits", kinds).succeeded();
+      sites.load(export, "--replace", "--yes").succeeded();
+      sites.load(export, "--replace").succeeded();
+    }
+  }
+
+  @Test
   void aDealtLoadStopsOnceASiteHasLostOrTakenAwayItsCorrections() throws IOException {
     try (var sites = new Hospitals(folder, List.of("a", "b", "c"))) {
       Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());

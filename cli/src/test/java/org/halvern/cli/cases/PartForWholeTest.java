@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,7 +107,6 @@ final class PartForWholeTest {
   }
 
   @Test
-  @KnownBug("a delta that was asked for by POST")
   void aLargeDeltaThatDoesNotSaySoTakesNoOtherSourcesPlace() throws IOException {
     sites.load(export(1, Fhir.manifest(100, false)), "--source", "old").succeeded();
     String later = Fhir.observation("may", 1, "p9", "2024-05-01", Fhir.result("2823-3", 4));
@@ -118,18 +116,23 @@ final class PartForWholeTest {
     assertThat(insteadOfOld(delta).exitCode())
         .as("a delta that was asked for by POST")
         .isEqualTo(2);
+    Path whole = export(1, Fhir.manifest(130, false));
+    Files.writeString(
+        whole.resolve("more.ndjson"), Fhir.lines(List.of(later, later.replace("may", "june"))));
+    insteadOfOld(whole).succeeded();
   }
 
   @Test
-void aTableThatEndsInsideALineGetsARemark() throws IOException {
-Path data = sites.omop("1,p1,180");
-assertThat(replace(data).succeeded().out()).doesNotContain("line break");
-Path table = data.resolve("measurement.csv");
-Files.writeString(table, Files.readString(table).strip());
-assertThat(replace(data).succeeded().out()).contains("measurement.csv: the last row has no line break");
-}
+  void aTableThatEndsInsideALineGetsARemark() throws IOException {
+    Path data = sites.omop("1,p1,180");
+    assertThat(replace(data).succeeded().out()).doesNotContain("line break");
+    Path table = data.resolve("measurement.csv");
+    Files.writeString(table, Files.readString(table).strip());
+    assertThat(replace(data).succeeded().out())
+        .contains("measurement.csv: the last row has no line break");
+  }
 
-private static Run replace(Path input) {
+  private static Run replace(Path input) {
     return sites.load(input, "--source", "old", "--replace");
   }
 

@@ -28,7 +28,6 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -189,15 +188,14 @@ final class UpgradeReloadTest {
   }
 
   @Test
-  
   void norDoesItGoWhenTheRestIsUnloaded() {
     sites.write("a", EventFields.of("hospA-lab-0000123", 1, "p1", "LAB", 0, 180, ""));
 
     sites.run("unload", "--site", "a", "--source", "legacy");
 
     assertThat(sites.with("LAB")).as("the feed's event").containsExactly("p1 180.0");
-sites.run("unload", "--site", "a", "--source", "legacy-own-ids").succeeded();
-assertThat(sites.with("LAB")).isEmpty();
+    sites.run("unload", "--site", "a", "--source", "legacy-own-ids").succeeded();
+    assertThat(sites.with("LAB")).isEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.halvern.formats;
 
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.halvern.formats.table.CellText;
@@ -37,7 +37,8 @@ public final class EventFileReader implements Closeable {
   private final Notation notation;
   private final int[] positions = new int[LABELS.size()];
 
-  private List<String> columns = List.of(); private Optional<String> remark = Optional.empty();
+  private List<String> columns = List.of();
+  private Optional<String> remark = Optional.empty();
 
   /** Whether the header shows that the file pads its cells, so that a space marks nothing. */
   private boolean padded;
@@ -67,10 +68,15 @@ public final class EventFileReader implements Closeable {
           for (Event hint : row.hints) {
             hints.write(hint);
           }
-          sink.write(row.event); }); remark = rows.remark(); }
+          sink.write(row.event);
+        });
+    remark = rows.remark();
+  }
 
-/** What the user should know of the file, once all of it is read. */
-public Optional<String> remark() { return remark; }
+  /** What the user should know of the file, once all of it is read. */
+  public Optional<String> remark() {
+    return remark;
+  }
 
   /** The header's other columns, among which a misspelt one may hide. */
   public List<String> ignoredColumns() {

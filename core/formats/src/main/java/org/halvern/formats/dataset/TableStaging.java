@@ -92,7 +92,10 @@ final class TableStaging {
             intake.progress().rowRead();
             staged++;
           } else if (read.ofNobody != null) {
-            intake.take(tally, line, read.ofNobody); } }, intake::warn);
+            intake.take(tally, line, read.ofNobody);
+          }
+        },
+        intake::warn);
   }
 
   private Read read(Row row, TableFormat.Rules rules, Table.Conversion<byte[]> encoder)

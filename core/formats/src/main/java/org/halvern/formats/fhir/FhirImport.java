@@ -105,7 +105,7 @@ public final class FhirImport {
       manifests.requireAllIn(export, survey);
       files.manifests().forEach(intake::consulted);
       files.duplicates().keySet().forEach(intake::consulted);
-      try (var kept = new KeptResources(intake, manifests, typesIn(export, survey))) {
+      try (var kept = new KeptResources(intake, manifests, typesIn(export, survey), survey)) {
         new FhirImport(export, survey, kept, index, notation, intake).run();
       }
     }
@@ -305,8 +305,10 @@ public final class FhirImport {
     if (resource.has(Bundles.DELETED) || type.equals(Bundles.TYPE)) {
       return new Read(type, id, resource, staged, List.of(), false, "", List.of());
     }
-    if (intake.hasOtherRules() && resource.has(Extensions.DATE)) { lacks.noteDateInExtension(); }
-Converted converted = converted(resources, resource, manifests.time());
+    if (intake.hasOtherRules() && resource.has(Extensions.DATE)) {
+      lacks.noteDateInExtension();
+    }
+    Converted converted = converted(resources, resource, manifests.time());
     return new Read(
         type,
         id,

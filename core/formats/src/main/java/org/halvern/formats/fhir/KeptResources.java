@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -47,6 +48,10 @@ final class KeptResources implements AutoCloseable {
   private final int load;
   private final Succession succession;
   private final SignsOfDelta signs;
+
+  /** Against the source whose place the load takes. */
+  private final SignsOfDelta signsBesideReplaced;
+
   private final Reach reach;
   private final Overlay overlay;
 
@@ -63,7 +68,7 @@ final class KeptResources implements AutoCloseable {
   /**
    * @param types those that the export has, even if with no resources
    */
-  KeptResources(Intake intake, Manifests manifests, Set<String> types) {
+  KeptResources(Intake intake, Manifests manifests, Set<String> types, Survey survey) {
     this.intake = intake;
     this.manifests = manifests;
     this.types = types;
@@ -74,6 +79,19 @@ final class KeptResources implements AutoCloseable {
     var times = new ExportTimes(notes);
     succession = new Succession(times, replaces);
     signs = new SignsOfDelta(times);
+    signsBesideReplaced =
+        new SignsOfDelta(
+            new ExportTimes(Objects.requireNonNullElse(store.replacedNotes(), Map.of())));
+    store
+        .replacedRows()
+        .forEach(
+            (row, count) -> {
+              // An earlier part of the export may have brought a type's other resources.
+              if ((replaces || !hasAny(row.table())) && !survey.has(row.table(), row.key())) {
+                KeptCopy.among(List.of(row))
+                    .forEach(lost -> signsBesideReplaced.noteLost(lost, count));
+              }
+            });
     CarriedDischarges.follow(intake);
     reach = new Reach(store);
     overlay = new Overlay(store, replaces ? types : Set.of(), succession, signs, reach);
@@ -136,12 +154,16 @@ final class KeptResources implements AutoCloseable {
   private void stageAll(List<Staged> resources) throws IOException {
     for (Staged resource : resources) {
       store.stage(resource.owner, new StagedRow(0, 0, resource.row));
+      if (signsBesideReplaced.hasLost(resource.row.table())) {
+        signsBesideReplaced.noteWritten(new KeptCopy(resource.row), /* isNew= */ true);
+      }
     }
   }
 
   private void finishStaging() throws IOException {
     passBatch();
     staging.finish();
+    signsBesideReplaced.found().forEach(intake.declared()::error);
   }
 
   /** Whether the load may take the place of a whole copy that only a site has. */

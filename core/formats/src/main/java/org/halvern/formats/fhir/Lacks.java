@@ -20,7 +20,7 @@ final class Lacks {
 
   private final Set<String> deletedPatients = new HashSet<>();
   private boolean hasLostExtensions;
-private boolean serverDatesByExtensions;
+  private boolean serverDatesByExtensions;
 
   synchronized void noteDeleted(List<String> patients) {
     deletedPatients.addAll(patients);
@@ -30,9 +30,11 @@ private boolean serverDatesByExtensions;
     hasLostExtensions = true;
   }
 
-  synchronized void noteDateInExtension() { serverDatesByExtensions = true; }
+  synchronized void noteDateInExtension() {
+    serverDatesByExtensions = true;
+  }
 
-synchronized void note(String type, Export export, Place place) {
+  synchronized void note(String type, Export export, Place place) {
     counts.add(type);
     stops.computeIfAbsent(
         type,

@@ -37,8 +37,13 @@ final class SignsOfDelta {
   }
 
   void noteLost(KeptCopy kept) {
+    noteLost(kept, 1);
+  }
+
+  /** It stands for so many. */
+  void noteLost(KeptCopy kept, int count) {
     if (counts(kept)) {
-      lost.add(kept.type());
+      lost.add(kept.type(), count);
       lastUpdated.accumulateAndGet(kept.type(), kept.copy().updated(), Math::max);
     }
   }

@@ -62,6 +62,7 @@ public final class RowStore implements Closeable {
   private final CopyOnWriteArrayList<String> stagedTables = new CopyOnWriteArrayList<>();
 
   private @Nullable Map<String, String> replacedNotes;
+  private RowSample replacedRows = new RowSample();
   private volatile boolean isAfresh;
   private volatile boolean sendsAll;
 
@@ -123,7 +124,13 @@ public final class RowStore implements Closeable {
     return replacedNotes;
   }
 
-  public void takePlaceOf(Map<String, String> notesOfOther) {
+  /** Some rows of that source, or none. */
+  public RowSample replacedRows() {
+    return replacedRows;
+  }
+
+  public void takePlaceOf(Map<String, String> notesOfOther, RowSample rowsOfOther) {
+    replacedRows = rowsOfOther;
     replacedNotes = Map.copyOf(notesOfOther);
   }
 

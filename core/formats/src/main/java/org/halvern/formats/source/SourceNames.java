@@ -9,9 +9,9 @@ public final class SourceNames {
   public static final String LEGACY = "legacy";
 
   /** What stays when that is unloaded. */
-public static final String SPARED_OF_LEGACY = "legacy-own-ids";
+  public static final String SPARED_OF_LEGACY = "legacy-own-ids";
 
-private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._-]{0,63}");
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._-]{0,63}");
 
   /** What the command calls an event file that was given no name. */
   private static final Pattern OF_FILE = Pattern.compile("file-[0-9a-f]{12}");

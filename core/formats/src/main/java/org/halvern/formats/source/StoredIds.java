@@ -21,9 +21,9 @@ public final class StoredIds {
   private static final Pattern MADE_UP = Pattern.compile("h([0-9a-fA-F]{16}|[^A-Z]*[0-9]{6})");
 
   /** A long number, or a shorter one with no capital letter. */
-private static final Pattern NUMBERED = Pattern.compile(".*[0-9]{6}.*|[^A-Z]*[0-9]{4}[^A-Z]*");
+  private static final Pattern NUMBERED = Pattern.compile(".*[0-9]{6}.*|[^A-Z]*[0-9]{4}[^A-Z]*");
 
-/** Of each ASCII character as a digit, or -1. */
+  /** Of each ASCII character as a digit, or -1. */
   private static final int[] VALUES = IntStream.range(0, 128).map(RowIds.DIGITS::indexOf).toArray();
 
   private final int[] salt;
@@ -121,9 +121,11 @@ private static final Pattern NUMBERED = Pattern.compile(".*[0-9]{6}.*|[^A-Z]*[0-
   }
 
   /** A hash looks so a few times in 100,000, which is too often for {@link #isLegacy}. */
-public static boolean mayBeMadeUp(String id) { return NUMBERED.matcher(id).matches() && id.chars().filter(Character::isUpperCase).count() <= 2; }
+  public static boolean mayBeMadeUp(String id) {
+    return NUMBERED.matcher(id).matches() && id.chars().filter(Character::isUpperCase).count() <= 2;
+  }
 
-public static boolean isOfFirstRelease(String stored) {
+  public static boolean isOfFirstRelease(String stored) {
     return stored.length() == FORMER_ID_CHARS && FORMER_ID.matcher(stored).matches();
   }
 

@@ -1,6 +1,5 @@
 package org.halvern.formats.table;
 
-import java.util.Optional;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.TextInput;
@@ -102,10 +102,14 @@ public final class DelimitedRows extends FileRows {
   }
 
   @Override
-public Optional<String> remark() {
-return texts.endsInsideLine() ? Optional.of(name + ": the last row has no line break, so check that the file was not cut short") : Optional.empty(); }
+  public Optional<String> remark() {
+    return texts.endsInsideLine()
+        ? Optional.of(
+            name + ": the last row has no line break, so check that the file was not cut short")
+        : Optional.empty();
+  }
 
-/** The header's names in lower case; none if the file is empty. */
+  /** The header's names in lower case; none if the file is empty. */
   public List<String> columns() {
     return columns;
   }

@@ -1,7 +1,7 @@
 package org.halvern.formats.table;
 
-import java.util.Optional;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.halvern.formats.Notation;
@@ -86,9 +86,11 @@ public abstract class FileRows extends Row {
   }
 
   /** What the user should know of the file, once all of it is read. */
-public Optional<String> remark() { return Optional.empty(); }
+  public Optional<String> remark() {
+    return Optional.empty();
+  }
 
-/** Reads every row on this thread. */
+  /** Reads every row on this thread. */
   final void read(Table.RowSink sink) throws IOException {
     for (Part part = nextPart(); part != null; part = nextPart()) {
       for (Cursor rows = part.open(numbers()); rows.next(); ) {

@@ -37,7 +37,8 @@ final class RowTexts {
   private long linesAbove;
   private int cut;
   private long linesAtCut;
-  private boolean ended; private boolean endsInsideLine;
+  private boolean ended;
+  private boolean endsInsideLine;
 
   /**
    * @param padded whether spaces may stand before a cell's quote
@@ -60,7 +61,9 @@ final class RowTexts {
         if (length - cut > DelimitedRows.MAX_ROW_CHARS) {
           throw new TooLong();
         } else if (!read()) {
-          ended = true; endsInsideLine = length > 0 && text[length - 1] != '\n' && text[length - 1] != '\r'; cut = length;
+          ended = true;
+          endsInsideLine = length > 0 && text[length - 1] != '\n' && text[length - 1] != '\r';
+          cut = length;
           break;
         }
         scan();
@@ -72,9 +75,11 @@ final class RowTexts {
     }
   }
 
-  boolean endsInsideLine() { return endsInsideLine; }
+  boolean endsInsideLine() {
+    return endsInsideLine;
+  }
 
-private boolean read() throws IOException {
+  private boolean read() throws IOException {
     if (text.length < length + CHARS_A_READ) {
       text = Arrays.copyOf(text, 2 * (length + CHARS_A_READ));
     }

@@ -1,6 +1,5 @@
 package org.halvern.formats.table;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -144,11 +144,23 @@ public record Table(String name, List<Path> paths, @Nullable TablePart part, Not
 
   /** Likewise, but converts rows on many threads, some twice. The sink gets them in order. */
   public <T> void read(List<String> requiredColumns, Conversion<T> conversion, ResultSink<T> sink)
-      throws IOException { read(requiredColumns, conversion, sink, _ -> {}); }
+      throws IOException {
+    read(requiredColumns, conversion, sink, _ -> {});
+  }
 
-/** Likewise, and passes on each file's {@link FileRows#remark}. */
-public <T> void read(List<String> requiredColumns, Conversion<T> conversion, ResultSink<T> sink, Consumer<String> remarks) throws IOException {
-readParts(requiredColumns, (rows, whole) -> { rows.read(() -> row -> conversion.convert(whole.apply(row)), sink); rows.remark().ifPresent(remarks); });
+  /** Likewise, and passes on each file's {@link FileRows#remark}. */
+  public <T> void read(
+      List<String> requiredColumns,
+      Conversion<T> conversion,
+      ResultSink<T> sink,
+      Consumer<String> remarks)
+      throws IOException {
+    readParts(
+        requiredColumns,
+        (rows, whole) -> {
+          rows.read(() -> row -> conversion.convert(whole.apply(row)), sink);
+          rows.remark().ifPresent(remarks);
+        });
   }
 
   /** Its files, with those in its folders. */

@@ -1,6 +1,5 @@
 package org.halvern.site.source;
 
-import org.halvern.formats.source.StoredIds;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +14,7 @@ import java.util.function.Predicate;
 import org.halvern.formats.source.ControlRow;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.site.proto.SourceChange;
@@ -64,12 +64,19 @@ public final class HandOver {
   }
 
   /** Only its id tells an event of release 0.1's data sets, so those in doubt stay. */
-public void spareOwnIdsAmongLegacy(NewestRows stored, Consumer<Event> add) {
-stored.scan(LegacyEvents.ROWS, stored.new Marks(), _ -> true, row -> {
-if (StoredIds.mayBeMadeUp(row.event().id())) { add.accept(give(row.event(), SourceNames.SPARED_OF_LEGACY)); } });
-}
+  public void spareOwnIdsAmongLegacy(NewestRows stored, Consumer<Event> add) {
+    stored.scan(
+        LegacyEvents.ROWS,
+        stored.new Marks(),
+        _ -> true,
+        row -> {
+          if (StoredIds.mayBeMadeUp(row.event().id())) {
+            add.accept(give(row.event(), SourceNames.SPARED_OF_LEGACY));
+          }
+        });
+  }
 
-private static SourceRows holdsOf(String holder) {
+  private static SourceRows holdsOf(String holder) {
     return SourceRows.named(holder).retractions().where(Hold::mayBeOne);
   }
 
@@ -119,7 +126,10 @@ private static SourceRows holdsOf(String holder) {
                         "  Events that stay, as they were %s: %,d",
                         held.getKey().equals(OVER_HTTP)
                             ? "also written over HTTP"
-                            : held.getKey().equals(SourceNames.SPARED_OF_LEGACY) ? "given ids that look like your own; they are now the source " + held.getKey() : "also loaded as the source " + held.getKey(),
+                            : held.getKey().equals(SourceNames.SPARED_OF_LEGACY)
+                                ? "given ids that look like your own; they are now the source "
+                                    + held.getKey()
+                                : "also loaded as the source " + held.getKey(),
                         held.getValue()))
             .toList();
   }

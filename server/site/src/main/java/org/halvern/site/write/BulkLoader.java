@@ -421,8 +421,10 @@ public final class BulkLoader {
             List<String> emptied = change.getEmptiedList();
             handOver.make(
                 stored, row -> emptied.contains(row.event().details().source()), staying::add);
-            if (name.equals(SourceNames.LEGACY)) { handOver.spareOwnIdsAmongLegacy(stored, staying::add); }
-staying.finish();
+            if (name.equals(SourceNames.LEGACY)) {
+              handOver.spareOwnIdsAmongLegacy(stored, staying::add);
+            }
+            staying.finish();
           }
           SourceChange.Builder withHolders = change.toBuilder();
           handOver.describeIn(withHolders);

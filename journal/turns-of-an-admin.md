@@ -21,6 +21,7 @@ If A is applied first, B's effect stands. Otherwise A meets B's record, and is r
 If the ledger was rebuilt between the turns, or since, A is refused for its epoch. If it went back unnoticed to before A's turn, its log has another hash there. If it went back to between A's turn and B, it has lost B too, unless B is a withdrawal that a site hands back in. That ends all earlier turns.
 
 **Withdrawals** are ordered by their ballots, so the rule is applied where a ballot is given out. Of two opposed acts, the earlier turn then has the lower ballot or none. Checking at the change instead would let a late undo overtake a withdrawal that is under way. [The argument for ballots](withdrawing-a-patient.md) is untouched.
+An erasure beats every ballot, so it is checked again at its change. An acknowledged undo has left its record by then.
 Their subjects are 4,096 groups of patients, by hash. A record for each patient would hold the log up for 100,000 writes.
 
 **A forced expiry** has no subject. Its turn names the newest snapshot of that moment, and it spares that one and all later ones.

@@ -7,6 +7,6 @@
 **Fix.** `Contents.reportable` moves only if an entry changes the site's totals of rows, names or notes, or stores rows of bookkeeping. A request that changed nothing is acknowledged once the ledger covers the last entry that did, which includes the first copy.
 It still calls the ledger. Answering from the last known standing would have let a retired site acknowledge a repeat, and a large write pass its check that the ledger is there.
 
-Loads through staged segments and parts of corrections still move the floor, even if they store nothing. They change more state than the totals show.
+Since 0.5.0 a repeated part is spared too, because a stored one always adds a note (`RestoredSiteTest.aRepeatedPartLeavesABackupEnough`). A repeated load still moves the floor: it changes its source's record, which the totals do not show. Its test there is marked.
 
 **Test.** `RestoredSiteTest.aRequestThatChangesNothingLeavesABackupEnough`.

@@ -165,17 +165,13 @@ public final class LedgerAdmin {
 
   /** Every copy of a request gets the same one. It changes nobody, and is not audited. */
   public WithdrawalsNow takeBallot(String who, byte[] patients, Withdrawals.Order order) {
-    Intent.Builder intent = Intent.newBuilder().setHides(order != Withdrawals.Order.UNDO);
-    ByteBuffer hashes = ByteBuffer.wrap(patients);
-    IntStream.range(0, patients.length / Withdrawals.KEY_BYTES)
-        .map(i -> hashes.getInt(i * Withdrawals.KEY_BYTES) >>> (Integer.SIZE - GROUP_BITS))
-        .distinct()
-        .forEach(intent::addGroups);
     return ledger
         .call(
             keys.get()
                 .putOn(
-                    Command.newBuilder().setTakeBallot(NOTHING).setIntent(intent),
+                    Command.newBuilder()
+                        .setTakeBallot(NOTHING)
+                        .setIntent(intentOf(patients, order)),
                     Act.onNetwork(who, "ballot", "")))
         .getWithdrawals();
   }
@@ -205,7 +201,22 @@ public final class LedgerAdmin {
             List.of());
     ChangeWithdrawals.Builder change =
         records.setOrder(order.name()).setBallot(ballot.getBallot()).setEpoch(ballot.getEpoch());
-    act(act, Command.newBuilder().setChangeWithdrawals(change));
+    Command.Builder command = Command.newBuilder().setChangeWithdrawals(change);
+    if (order == Withdrawals.Order.ERASE) {
+      // An erasure beats any ballot, so its turn must still hold when it takes effect.
+      command.setIntent(intentOf(change.getKeys().toByteArray(), order));
+    }
+    act(act, command);
+  }
+
+  private static Intent.Builder intentOf(byte[] patients, Withdrawals.Order order) {
+    Intent.Builder intent = Intent.newBuilder().setHides(order != Withdrawals.Order.UNDO);
+    ByteBuffer hashes = ByteBuffer.wrap(patients);
+    IntStream.range(0, patients.length / Withdrawals.KEY_BYTES)
+        .map(i -> hashes.getInt(i * Withdrawals.KEY_BYTES) >>> (Integer.SIZE - GROUP_BITS))
+        .distinct()
+        .forEach(intent::addGroups);
+    return intent;
   }
 
   /** It changes no withdrawal, and is not audited. */

@@ -8,9 +8,10 @@ import java.util.List;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
-/** A site's loss is accepted by a ledger that knew none of the lost writes. */
+/** A rebuilt ledger, which may have accepted a site's restore, is lost in its turn. */
 class AcceptedRestoreTest extends ThreeSites {
   @Test
   void aLaterRebuildFromABackupLearnsWhichVersionsWereLost() {
@@ -70,6 +71,23 @@ class AcceptedRestoreTest extends ThreeSites {
 
     assertThat(lostSitesOf(lost)).containsExactly("a");
     assertThat(lostSitesOf(kept)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("the epoch of the second rebuild")
+  void twoRebuildsWithNoWitnessInCommonTakeDifferentEpochs() {
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    a.write();
+    int first = ledger.admin.standing("a").getEpoch();
+
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    c.write();
+
+    assertThat(ledger.admin.standing("c").getEpoch())
+        .as("the epoch of the second rebuild")
+        .isNotEqualTo(first);
   }
 
   private void restoreUnderALedgerThatIsThenLost(SiteLog restored) {

@@ -194,6 +194,20 @@ class RestoredSiteTest {
 
   @Test
   @KnownBug("what a restored site must hold")
+  void aRepeatedLoadLeavesABackupEnough() throws Exception {
+    cluster = new TestCluster(root.resolve("net"), List.of("a"), 1, TestCluster.SMALL);
+    write("a-1", FIRST);
+    cluster.at("a-1").loadInto("extract", event("row", 1, "p2")).expect(200);
+    Mark backedUp = cluster.site("a-1").replica().applied();
+
+    cluster.at("a-1").loadInto("extract", event("row", 1, "p2")).expect(200);
+
+    assertThat(cluster.site("a-1").contents().reportable().position())
+        .as("what a restored site must hold")
+        .isLessThanOrEqualTo(backedUp.position());
+  }
+
+  @Test
   void aRepeatedPartLeavesABackupEnough() throws Exception {
     List<String> sites = List.of("a", "b");
     cluster = new TestCluster(root.resolve("net"), sites, 1, TestCluster.SMALL);

@@ -76,7 +76,7 @@ record ActOrder(Store store, Recovery recovery) {
           new Change(
               "loss " + command.getSite(),
               "of version " + command.getAcceptLoss().getLostVersion());
-      case TAKE_BALLOT ->
+      case TAKE_BALLOT, CHANGE_WITHDRAWALS ->
           new Change(
               command.getIntent().getGroupsList().stream().map(group -> "group " + group).toList(),
               command.getIntent().getHides() ? "hidden" : "shown");

@@ -13,7 +13,7 @@ class SiteTest {
   /** Release 0.2.0 kept no list of losses, only the lowest position that they went back to. */
   @Test
   @KnownBug("the pinned version is unknown")
-  void anErasureSparesAPinFromBeforeTwoLossesOfAnEarlyRelease() {
+  void anUnloadSparesAPinFromBeforeTwoLossesOfAnEarlyRelease() {
     Version pinned =
         Version.newBuilder().setSite("a").setPoint(Point.newBuilder().setPosition(3)).build();
     Site site =

@@ -410,6 +410,8 @@ public final class Contents {
       case EXPIRE_BEFORE, FILLER, WITHDRAWALS, PURGE, SCRUBBED_THROUGH -> false;
       case ERASURE -> command.getErasure().getEmptiedThrough() > 0;
       case WRITES, DECISIONS -> writes.keptBooksAt(stamp) || !facts.wereUpgradedBefore(stamp);
+      // A part that is stored adds a note.
+      case PART -> command.getFormat() <= Commands.FIFTH_FORMAT || !facts.wereUpgradedBefore(stamp);
       default -> true;
     };
   }

@@ -12,8 +12,9 @@ Models that had not written the code left these. None has a test. Those marked *
 
 ## Withdrawals
 
-- *Seen:* after an erased survivor and its old record are both deleted, a resource that is sent again is stored under the old id.
-- `SourceFolder.sweep` does not sync its deletions, so a power cut may bring erased rows back.
+- A site that goes down within a second of parting two records leaves their merge in the ledger's copy.
+- A dealt load checks a change of `--ids` against the withdrawals only at its first site.
+- The checker fails an act that a concurrent one rightly overtook, with 409. With `--withdrawals` it compares noise only while it is sure who is hidden.
 - Not tried: an erasure during a restore or a rebuild, or beside waiting parts; over 16,384 merges.
 
 ## The ledger and disks

@@ -99,7 +99,11 @@ final class LinkedRecords {
     Set<ByteString> others = new HashSet<>();
     if (order == Order.ERASE) {
       // A name that has been erased no longer leads to the patient's other one.
-      others.addAll(carry(who, named, sites.around(named), act));
+      SiteLinks.Found before = sites.around(named);
+      if (!before.pairs().isEmpty()) {
+        Predicate<Entry> isInTime = entry -> entry.ballot() <= act.getBallot();
+        others.addAll(carry(who, where(named, listOf(admin.withdrawals()), isInTime), before, act));
+      }
     }
     once.changeWithdrawals(who, ByteString.copyFrom(named).toByteArray(), order, act);
     // In this order, a load that is staged after the sites were asked finds the patients hidden.

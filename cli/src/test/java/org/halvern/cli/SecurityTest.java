@@ -308,6 +308,13 @@ class SecurityTest {
     HttpReply write = call(token, "a-1", "POST", "/v1/events");
     assertThat(write.status()).isEqualTo(503);
     assertThat(write.body().path("error").asText()).contains("cannot check the token");
+
+    // After some seconds it knows that it is cut off, which on a slow machine is from the start.
+    for (int tries = 0; tries < 10 && !write.body().toString().contains("is cut off"); tries++) {
+      write = call(token, "a-1", "POST", "/v1/events");
+    }
+    assertThat(write.status()).isEqualTo(503);
+    assertThat(write.body().path("error").asText()).contains("cannot check the token", "cut off");
   }
 
   @Test

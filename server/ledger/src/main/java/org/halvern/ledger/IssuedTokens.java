@@ -215,7 +215,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     demand.release();
     return Deadline.after(patience)
         .await(
-            ledger.contact().unlessLost(check.copy()),
+            ledger.contact().unlessLost(check.copy(), LedgerContact.CUT_OFF + ". So it cannot check the token"),
             "this node cannot check the token, since the ledger does not answer");
   }
 

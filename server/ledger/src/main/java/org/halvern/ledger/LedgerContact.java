@@ -22,7 +22,7 @@ public final class LedgerContact {
   /** What a request still gets, in case the ledger has just come back. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(500);
 
-  private static final String CUT_OFF =
+  static final String CUT_OFF =
       "this node is cut off: the ledger gave no answer for some seconds, and needs a majority of its nodes running and in reach";
 
   private final LongSupplier clock;
@@ -41,13 +41,17 @@ public final class LedgerContact {
 
   /** Has a client's call fail soon if the ledger is lost now, and stays so. Returns that call. */
   public <T> CompletableFuture<T> unlessLost(CompletableFuture<T> call) {
+    return unlessLost(call, CUT_OFF);
+  }
+
+  <T> CompletableFuture<T> unlessLost(CompletableFuture<T> call, String refusal) {
     if (isLost()) {
       CompletableFuture.delayedExecutor(
               LAST_CHANCE.toNanos(), NANOSECONDS, Thread::startVirtualThread)
           .execute(
               () -> {
                 if (isLost()) {
-                  call.completeExceptionally(new Refusal(ErrorCode.NO_LEDGER, CUT_OFF));
+                  call.completeExceptionally(new Refusal(ErrorCode.NO_LEDGER, refusal));
                 }
               });
     }

@@ -75,11 +75,12 @@ class CodeSearchTest {
           .isEqualTo(told(query, "5"));
     }
     // One patient's unit must not even show as a refusal, or as a note on units passed over.
-    for (String query : List.of("'LAB:1' > 0", "'DOSE:1' > 0")) {
-      assertThat(told(query, ""))
-          .containsPattern("A comparison .*was made in")
-          .doesNotContain("several units", "Ruiz");
-    }
+    assertThat(told("'LAB:1' > 0", ""))
+        .contains("names no unit was made in \\\"mg\\\".")
+        .doesNotContain("several units", "any unit", "Ruiz");
+    assertThat(told("'DOSE:1' > 0", ""))
+        .contains("was made in any unit")
+        .doesNotContain("several units", "names no unit", "Ruiz");
     assertThat(told("'LAB:1' > 0 'mg'", "")).endsWith("], 0]").doesNotContain("unit", "Ruiz");
   }
 

@@ -33,12 +33,6 @@ final class MedsRecords extends InventedRecords {
     return List.of();
   }
 
-  /** Its births and deaths have random dates. */
-  @Override
-  List<String> ambiguities() {
-    return List.of("another birth, sex or death");
-  }
-
   /** The subject, time, code, value and visit, in SQL. */
   @Override
   String invent(String code, int key) {

@@ -57,7 +57,9 @@ class RollbackTest {
       cluster.restart(keeper);
       cluster.leader();
       // The siblings here name no seats, so their site stays unconfirmed without a-1.
-      assertThat(cluster.newest().sites().get("a"))
+      SiteVersion named = cluster.newest().sites().get("a");
+      assertThat(named)
+          .returns(true, SiteVersion::unknown)
           .usingRecursiveComparison()
           .ignoringFields("unknown")
           .isEqualTo(acknowledged);

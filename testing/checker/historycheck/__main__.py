@@ -45,6 +45,8 @@ def _run(options: argparse.Namespace) -> bool:
         options.lacks,
         options.withdrawals,
         options.upgrade_to,
+        [f"lost-during-{act}" for act in options.lost_during],
+        options.late_acts,
     )
     return _conclude(run(settings), options.out, options.keep_history)
 
@@ -141,6 +143,14 @@ def _parser() -> argparse.ArgumentParser:
     admin.add_argument(
         "--acts", action="store_true", help="also pin, expire, back up, restore, add and retire; needs 3 sites"
     )
+    admin.add_argument(
+        "--lost-during",
+        nargs="+",
+        default=[],
+        choices=["restore", "retirement"],
+        help="at the end, lose the ledger during these acts; needs 3 sites",
+    )
+    one.add_argument("--late-acts", action="store_true", help="also hold back and repeat an admin's requests")
     one.add_argument("--finales", type=int, default=0, help="rounds of live corruption and overload, after the faults")
     one.add_argument(
         "--keep-history", action=argparse.BooleanOptionalAction, default=True, help="a failed run always keeps it"

@@ -79,11 +79,13 @@ class Cluster:
     def serves(self, node: str) -> bool:
         return self.status(node).get("state") == "serving"
 
+    def take_turn(self, node: str, timeout: float = 15) -> Reply:
+        given = self.request(node, "POST", "/v1/admin/turns", timeout=timeout)
+        return Reply(NOT_SENT, failure="it got no turn") if given.status in (NO_ANSWER, 503) else given
+
     def request_in_turn(self, node: str, method: str, path: str, body: Json | None, timeout: float = 15) -> Reply:
         """An admin's act. A node of release 0.4.0 gives no turns, and needs none."""
-        given = self.request(node, "POST", "/v1/admin/turns", timeout=timeout)
-        if given.status in (NO_ANSWER, 503):
-            return Reply(NOT_SENT, failure="it got no turn")
+        given = self.take_turn(node, timeout)
         if given.status not in (200, 404):
             return given
         return self.request(node, method, path, body, timeout, turn=given.json().get("turn"))
@@ -99,6 +101,7 @@ class Cluster:
         token: str | None = None,
         await_cue: Callable[[], object] = lambda: None,
         turn: str | None = None,
+        key: str | None = None,
     ) -> Reply:
         """Sends once. With `hang_up_at`, sends only that share of the body and then closes the connection.
 
@@ -116,6 +119,7 @@ class Cluster:
             "Content-Type": "application/json",
             "Content-Length": str(len(content)),
             **({"Halvern-Turn": turn} if turn else {}),
+            **({"Idempotency-Key": key} if key else {}),
         }
         try:
             if hang_up_at is not None:

@@ -18,15 +18,16 @@ NOT_SENT = -1
 ABANDONED = -2
 """The status of a request whose client hung up on purpose."""
 
+CONSENT = "--lose-withdrawals"
 OPEN = 1 << 62
 """The end of a span that never ends."""
 FEATURES = [
     *("details", "spans", "exits", "sources", "waits", "days", "sites", "values"),
-    *("error-codes", "private-certain-members", "blurring", "further-counts", "can-be-finished"),
+    *("error-codes", "private-certain-members", "blurring", "further-counts", "can-be-finished", "turns"),
 ]
 """What the first release lacks. `details` are ends, tags and bounds, `spans` are `END OF` and `DURING`, `waits` is
 `waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Releases up to 0.3.0 lack `can-be-finished`,
-and the queries about `days`, `sites` and `values`."""
+and the queries about `days`, `sites` and `values`. Those up to 0.4.0 lack `turns`, which order an admin's acts."""
 
 Json = dict[str, Any]
 
@@ -120,6 +121,18 @@ class Consent:
     start: float
     end: float
     status: int
+
+
+@dataclass
+class LateCopy:
+    """An admin's request that arrived late or again."""
+
+    request: str
+    start: float
+    end: float
+    status: int
+    overruled: bool
+    """A later, opposed act was in force just before it, and no longer just after."""
 
 
 @dataclass
@@ -277,6 +290,8 @@ class LedgerLoss:
     """The sites that were stopped before the loss, and when each was started."""
     kept_key: bool = False
     """A node's folder or the backup still had the key that fixes the noise of blurred counts."""
+    kept_running: list[str] = field(default_factory=list)
+    """The sites that were never stopped, where the loss overlaps a restore or a retirement."""
 
 
 @dataclass
@@ -290,6 +305,10 @@ class Command:
     output: str
     shares_a_folder: bool = False
     """It would run a second process on a data folder that is in use."""
+
+    @property
+    def demands_consent(self) -> bool:
+        return self.words[0] in ("accept-loss", "retire-site") and self.exit_code != 0 and CONSENT in self.output
 
 
 @dataclass
@@ -334,6 +353,7 @@ Record = (
     | Attempt
     | Withdrawal
     | Consent
+    | LateCopy
     | RollCall
     | Query
     | Answer

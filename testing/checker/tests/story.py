@@ -121,9 +121,9 @@ class Story:
         }
         self.history.add(Export(f"{site}-{node}", *self._tick(), 200, body, site))
 
-    def fault(self, effect: str, nodes: list[str], seconds: float, leader: bool = True) -> None:
+    def fault(self, effect: str, nodes: list[str], seconds: float, leader: bool = True, kind: str = "planted") -> None:
         end = self.now + seconds
-        self.history.add(Fault("planted", nodes, effect, self.now, self.now, end, end, hit_leader=leader))
+        self.history.add(Fault(kind, nodes, effect, self.now, self.now, end, end, hit_leader=leader))
 
     def act(self, name: str, **facts: Any) -> None:
         self.history.add(Act(name, *self._tick(), **facts))

@@ -4,7 +4,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from historycheck.history import Consent, Event, Mark, RollCall
+from historycheck.history import NO_ANSWER, Consent, Event, LateCopy, Mark, RollCall
 from historycheck.lab.leaks import find_erased
 
 from .story import GROUPS, NAMES, Story, plants
@@ -49,6 +49,32 @@ def a_refused_undo_beats_a_later_withdrawal(story: Story, planted: bool) -> None
     for order, status in [("hide", 200), ("undo", 503), *[("hide", 200)] * planted]:
         ask_for(story, order, status)
     call_roll(story, [FIRST, *OTHERS])
+
+
+@plants(Planted, "stays-withdrawn")
+def so_does_one_that_got_no_answer(story: Story, planted: bool) -> None:
+    for order, status in [("hide", 200), ("undo", NO_ANSWER), *[("hide", 200)] * planted]:
+        ask_for(story, order, status)
+    call_roll(story, [FIRST, *OTHERS])
+
+
+@plants(Planted, "stays-withdrawn")
+def an_erasure_that_was_given_up_beats_a_later_undo(story: Story, planted: bool) -> None:
+    for order, status in [("erase", NO_ANSWER), *[("undo", 200)] * planted]:
+        ask_for(story, order, status)
+    call_roll(story, OTHERS)
+
+
+@plants(Planted, "stays-withdrawn")
+def an_erasure_is_refused_though_nothing_overtook_it(story: Story, planted: bool) -> None:
+    ask_for(story, "erase", 409)
+    story.now -= 0 if planted else 1.5
+    ask_for(story, "undo")
+
+
+@plants(Planted, "acts-in-order")
+def a_late_release_ends_a_later_pin(story: Story, planted: bool) -> None:
+    story.history.add(LateCopy("DELETE /v1/admin/pins/1.1", 0, 1, 200, overruled=planted))
 
 
 @plants(Planted, "stays-withdrawn")

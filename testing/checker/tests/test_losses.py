@@ -2,7 +2,7 @@
 
 import unittest
 
-from historycheck.history import Answer, AuditTrail, Command, Fault, LedgerLoss, TokenUse, UnnamedExport
+from historycheck.history import Act, Answer, AuditTrail, Command, Fault, LedgerLoss, TokenUse, UnnamedExport
 
 from .story import GROUPS, Story, event, plants
 
@@ -56,9 +56,29 @@ def a_snapshot_without_a_forgotten_write_shows_that_site(story: Story, planted: 
     story.write("b", 1, B1)
     lose_ledger(story, rebuilt=False)
     story.write("a", 1, A1)
-    story.ask_without_b(1, 0, [], 1)
+    del story.ask_without_b(1, 0, [], 1).body["undeterminedCount"]
     if planted:
         story.ask(1, 0, again=True)
+
+
+@plants(Planted, "write-order")
+def or_it_gives_a_bound_for_that_site(story: Story, planted: bool) -> None:
+    story.ask(0, 0)
+    story.write("b", 1, B1)
+    lose_ledger(story, rebuilt=False)
+    story.write("a", 1, A1)
+    story.ask_without_b(1, 0, [], 1).body.pop("" if planted else "undeterminedCount", None)
+
+
+@plants(Planted, "write-order")
+def a_missing_site_lacks_a_write_from_after_the_loss(story: Story, planted: bool) -> None:
+    story.ask(0, 0)
+    story.history.add(LedgerLoss(1, 1, 20))
+    story.now += 2 * planted
+    story.write("b", 1, B1)
+    story.now += 2
+    story.write("a", 1, A1)
+    del story.ask_without_b(1, 0, [], 1).body["undeterminedCount"]
 
 
 @plants(Planted, "exact")
@@ -159,9 +179,85 @@ def a_site_with_no_open_correction_is_missing_with_an_unconfirmed_one(story: Sto
     story.fault("down", GROUPS["ledger"], 1)
     story.fault("down", GROUPS["b"], 30)
     story.now += 15
-    body = story.ask_without_b(0, 0, [], 0).body
+    body = story.ask_without_b(0, 1, [], 0).body
     body.update(canBeFinished=True, missingSites=["a", "b"])
     del body["undeterminedCount"]
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def so_is_one_whose_part_was_refused(story: Story, planted: bool) -> None:
+    story.write("a", 1, A1)
+    story.reply(story.note("a", A1._replace(time=A1.time + planted), correction="c"), 409 if planted else 202)
+    story.fault("down", GROUPS["ledger"], 1)
+    _ask_with_no_bound(story, version=1).body["missingSites"] = ["a", "b"]
+
+
+def _ask_with_no_bound(story: Story, version: int = 0) -> Answer:
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    answer = story.ask_without_b(version, 0, [], 0)
+    answer.body["canBeFinished"] = True
+    del answer.body["undeterminedCount"]
+    return answer
+
+
+@plants(Planted, "incomplete-tight", faults_known=True)
+def there_is_no_upper_bound_after_a_mere_pause(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1, kind="pause" if planted else "kill")
+    _ask_with_no_bound(story)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def a_site_is_withheld_after_a_mere_partition(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1, kind="partition" if planted else "power-cut")
+    story.fault("down", GROUPS["a"], 1)
+    _ask_with_no_bound(story).body["withheldSites"] = ["a"]
+
+
+@plants(Planted, "stays-available", faults_known=True)
+def issued_tokens_are_refused_though_no_ledger_node_restarted(story: Story, planted: bool) -> None:
+    story.fault("down", ["ledger-1"], 1, kind="pause")
+    story.fault("gray", ["ledger-2"], 1, kind="full-disk" if planted else "live-corruption")
+    story.fault("down", GROUPS["a"] + GROUPS["b"], 30)
+    story.now += 15
+    story.refuse_query(503)
+    story.history.all(Answer)[-1].body["error"] = "the ledger has restarted, and trusts issued tokens once…"
+
+
+@plants(Planted, "incomplete-tight", faults_known=True)
+def a_snapshot_from_before_the_restart_has_no_upper_bound(story: Story, planted: bool) -> None:
+    story.ask(1 if planted else 0, 0)
+    story.fault("down", GROUPS["ledger"], 1)
+    _ask_with_no_bound(story, version=1)
+
+
+@plants(Planted, "snapshots-ordered")
+def a_retired_site_is_back_though_the_ledger_lost_nothing(story: Story, planted: bool) -> None:
+    story.history.add(Act("retire-site", 0, 10, site="b"))
+    del story.ask(1, 1).body["snapshot"]["versions"]["b"]
+    if not planted:
+        lose_ledger(story)
+    story.ask_without_b(EPOCH, EPOCH, [], 0)
+
+
+def _demand_consent(story: Story) -> None:
+    story.history.add(Command(["accept-loss", "--site", "b"], story.now, story.now + 1, 2, "give --lose-withdrawals"))
+
+
+@plants(Planted, "needless-consent", faults_known=True)
+def consent_is_demanded_though_half_kept_running(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"] + GROUPS["a"][: 1 if planted else 2], 1)
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    _demand_consent(story)
+
+
+@plants(Planted, "needless-consent", faults_known=True)
+def so_it_is_after_a_loss_of_the_ledger(story: Story, planted: bool) -> None:
+    story.fault("gray", GROUPS["ledger"] + GROUPS["a"] + GROUPS["b"], 20)
+    lose_ledger(story)
+    story.history.all(LedgerLoss)[0].kept_running = ["a"] * planted
+    _demand_consent(story)
 
 
 def _withhold_site_a(story: Story) -> None:

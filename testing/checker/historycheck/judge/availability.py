@@ -12,8 +12,10 @@ from ..history import (
     Aftermath,
     Answer,
     ClientCall,
+    Command,
     Finding,
     History,
+    LedgerLoss,
     Withdrawal,
 )
 from .eras import is_leaving, lost_versions, may_lack_a_site, surely_lost_versions
@@ -78,6 +80,7 @@ class AvailabilityJudge:
         yield from self._check_known_down()
         yield from self._check_hidden()
         yield from self._check_busy_sites()
+        yield from self._check_demands()
         for answers, check in [
             (self._all_answers, self._check_deadline),
             (self._answers, self._check_query),
@@ -168,6 +171,16 @@ class AvailabilityJudge:
                         "blames-no-busy-site", answer.start, f"{_outcome(answer)}, though {site} was only busy"
                     )
 
+    def _check_demands(self) -> Iterator[Finding]:
+        """Consent to lose withdrawals is needed only if the ledger restarted, and too few sites kept running."""
+        for command in (each for each in self._history.all(Command) if each.demands_consent):
+            enough_ran = any(
+                loss.applied < command.start < loss.end and 2 * len(loss.kept_running) >= len(self._sites)
+                for loss in self._history.all(LedgerLoss)
+            )
+            if enough_ran or not self._may_lack_witnesses(command, self._unheard(command)):
+                yield Finding("needless-consent", command.start, f"{' '.join(command.words)}: {command.output}")
+
     def _check_query(self, answer: Answer) -> Iterator[Finding]:
         seconds, deadline, what = answer.end - answer.start, answer.timeout_ms / 1000, _outcome(answer)
         if not self._has_ledger(answer):
@@ -200,7 +213,7 @@ class AvailabilityJudge:
             and self._may_lack_witnesses(answer, self._unheard(answer))
         )
 
-    def _unheard(self, answer: Answer) -> set[str]:
+    def _unheard(self, answer: Answer | Command) -> set[str]:
         return {site for site in self._sites if self._outages.may_be_unconfirmed(site, answer.start, answer.end)}
 
     def _still_away(self, answer: Answer) -> set[str]:
@@ -208,7 +221,7 @@ class AvailabilityJudge:
         unheard = self._unheard(answer)
         return {site for site in unheard if not self._outages.has_majority(site, answer.start, answer.end)}
 
-    def _may_lack_witnesses(self, answer: Answer, unheard: set[str]) -> bool:
+    def _may_lack_witnesses(self, answer: Answer | Command, unheard: set[str]) -> bool:
         """Half of the sites suffice if they have kept running. Otherwise it takes all."""
         if self._outages.was_vouched_for(self._sites, answer.start, answer.end):
             return False
@@ -232,10 +245,15 @@ class AvailabilityJudge:
         parts = (
             fate.write
             for fate in self._seen.by_site[site]
-            if fate.write.sent < answer.end and answer.start < self._decided.get(fate.write.correction, inf)
+            if fate.write.sent < answer.end
+            and answer.start < self._decided.get(fate.write.correction, inf)
+            and not fate.refused
+            and fate.present_at > self._seen.highest_seen(site, answer.start)
         )
+        made = self._seen.snapshots[answer.body["snapshot"]["id"]].first_seen
         return "undeterminedCount" not in answer.body and any(
-            other in answer.body["missingSites"] and self._outages.may_be_unconfirmed(other, answer.start, answer.end)
+            other in answer.body["missingSites"]
+            and self._outages.may_be_unconfirmed(other, answer.start, answer.end, made)
             for other in {other for part in parts for other in part.correction_sites} - {site}
         )
 

@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Iterator
 from math import inf
 
-from ..history import NO_ANSWER, NOT_SENT, Consent, Finding, History, Mark, RollCall
+from ..history import NO_ANSWER, NOT_SENT, Consent, Fault, Finding, History, Mark, RollCall
 from ..names import Names
+from .outages import SETTLE_SECONDS, excused_until
 
 _PROMISE = "stays-withdrawn"
 
@@ -16,6 +17,9 @@ class ConsentJudge:
         acts = [act for act in history.all(Consent) if act.status not in (NOT_SENT, 409)]
         volunteers = Names(history.header.tag).volunteers
         self._acts = {patient: [act for act in acts if patient in act.patients] for patient in volunteers}
+        # Turns count only once every node runs a release that has them.
+        upgrades = (excused_until(fault) for fault in history.all(Fault) if fault.kind == "upgrade")
+        self._ordered_from = inf if "turns" in history.header.lacks else max(upgrades, default=-inf) + SETTLE_SECONDS
 
     def maybe_erased_by(self, time: float) -> set[str]:
         return {
@@ -56,16 +60,27 @@ class ConsentJudge:
         erasures = [each for patient in act.patients for each in self._acts[patient] if each.order == "erase"]
         if act.order == "undo" and act.status == 200:
             return not any(each.status == 200 and each.end < act.start for each in erasures)
-        if act.order == "undo" and act.status == 409:
-            return any(each.start < act.end for each in erasures)
+        if act.status == 409:
+            is_too_late = act.order == "undo" and any(each.start < act.end for each in erasures)
+            return is_too_late or self._may_be_overtaken(act)
         return act.status in (200, 503, NO_ANSWER, NOT_SENT)
 
+    def _may_be_overtaken(self, act: Consent) -> bool:
+        return any(
+            each.order != act.order and each.start < act.end and act.start < each.end
+            for each in self._history.all(Consent)
+            if not set(each.patients).isdisjoint(act.patients)
+        )
+
     def _may_be_hidden(self, patient: str, start: float, end: float) -> set[bool]:
-        """A refused act may still take effect, but not over one that began after the refusal."""
+        """An act that was refused or given up may still take effect, but not over one that began afterwards."""
         acts = [act for act in self._acts[patient] if act.start < end]
         done = [act for act in acts if act.status == 200 and act.end < start]
         if any(act.order == "erase" for act in done):
             return {True}
         last = max((act.start for act in done), default=-inf)
-        standing = [act for act in acts if act.end >= last or act.status == NO_ANSWER or act.order == "erase"]
+        unordered = last < self._ordered_from
+        standing = [
+            act for act in acts if act.end >= last or (unordered and (act.status == NO_ANSWER or act.order == "erase"))
+        ]
         return {act.order != "undo" for act in standing} | (set() if done else {False})

@@ -48,8 +48,12 @@ class IncompleteJudge:
                 yield from (("incomplete-bounds", detail) for detail in self._check_after_loss(answer, loss, silent))
 
     def _may_be_in_doubt(self, answer: Answer) -> bool:
+        """Only a doubt about withdrawals, in which no site is asked, reaches a snapshot from before the restart."""
+        snapshot = self._seen.snapshots[answer.body["snapshot"]["id"]]
+        made = inf if set(snapshot.versions) <= set(unread_sites(answer)) else snapshot.first_seen
         return bool(answer.body.get("canBeFinished")) and any(
-            not self._history.header.faults_known or self._outages.may_be_unconfirmed(site, answer.start, answer.end)
+            not self._history.header.faults_known
+            or self._outages.may_be_unconfirmed(site, answer.start, answer.end, made)
             for site in answer.body.get("missingSites", [])
         )
 

@@ -10,7 +10,7 @@ SETTLE_SECONDS = 5
 """A node keeps its excuse this long after a fault is undone, while its peers reconnect and it catches up."""
 PING_SECONDS = 1
 """Once a restarted node says that it serves, the others need only to hear that."""
-_KEEPS_PROCESSES = re.compile("pause|partition|messages|calls|links|overload|without|cut-off-leader")
+_KEEPS_PROCESSES = re.compile("pause|partition|messages|calls|links|overload|without|cut-off|full-disk|delay|packet")
 
 
 def excused_until(fault: Fault) -> float:
@@ -50,10 +50,10 @@ class Outages:
         )
         return not limping and self.has_majority(group, start, end)
 
-    def may_be_unconfirmed(self, site: str, start: float, end: float) -> bool:
+    def may_be_unconfirmed(self, site: str, start: float, end: float, made: float = inf) -> bool:
         """True if most ledger nodes may have restarted, and the site may not have met them since.
 
-        It takes most of its replicas that have kept running, or else all.
+        It takes most of its replicas that have kept running, or else all. A snapshot that was `made` earlier is sure.
         """
         if site not in self.groups:
             return False
@@ -64,23 +64,27 @@ class Outages:
             moments = (time for time in [since, *returns] if since <= time < start - PING_SECONDS)
             return any(self._can_confirm(site, restart.start, time) for time in moments)
 
-        return not all(
-            self.has_majority("ledger", fault.start, min(end, excused_until(fault))) or has_met(fault)
-            for fault in self.touching(self.groups["ledger"], -inf, end)
-        )
+        return not all(has_met(fault) for fault in self._ledger_breaks(end) if fault.start < made)
 
     def _can_confirm(self, site: str, restart: float, time: float) -> bool:
         nodes = self.groups[site]
         sound = [node for node in nodes if self.sound(node, time, time + PING_SECONDS)]
-        faults = self.touching(sound, restart - PING_SECONDS, time)
-        stopped = {node for fault in faults if not _KEEPS_PROCESSES.search(fault.kind) for node in fault.nodes}
+        stopped = self._stopped(sound, restart - PING_SECONDS, time)
         return sound == nodes or 2 * len(set(sound) - stopped) > len(nodes)
 
-    def _ledger_breaks(self, end: float) -> list[float]:
+    def _stopped(self, nodes: list[str], start: float, end: float) -> set[str]:
+        """Those whose process may have ended. A pause, a broken link or a full disk ends none."""
+        faults = (fault for fault in self.touching(nodes, start, end) if not _KEEPS_PROCESSES.search(fault.kind))
+        return {node for fault in faults for node in fault.nodes if node in nodes}
+
+    def _ledger_breaks(self, end: float) -> list[Fault]:
+        """The faults during which a ledger node restarted, with too few others in reach to vouch for it."""
+        nodes = self.groups["ledger"]
         return [
-            fault.start
-            for fault in self.touching(self.groups["ledger"], -inf, end)
-            if not self.has_majority("ledger", fault.start, min(end, excused_until(fault)))
+            fault
+            for fault in self.touching(nodes, -inf, end)
+            if not self.has_majority("ledger", fault.start, until := min(end, excused_until(fault)))
+            and self._stopped(nodes, fault.start, until)
         ]
 
     def was_vouched_for(self, sites: list[str], start: float, end: float) -> bool:
@@ -88,7 +92,7 @@ class Outages:
         breaks = self._ledger_breaks(end)
         if not breaks:
             return False
-        since = max(breaks)
+        since = max(fault.start for fault in breaks)
         met = max(map(excused_until, self.touching(self.groups["ledger"], since, since))) + PING_SECONDS
         vouching = (
             self.has_majority(site, since - PING_SECONDS, met) and not self.may_have_restarted_in_doubt(site, met)
@@ -101,9 +105,8 @@ class Outages:
         breaks = self._ledger_breaks(end)
         if not breaks or site not in self.groups:
             return False
-        nodes, before = self.groups[site], max(breaks) - PING_SECONDS
-        stops = [fault for fault in self.touching(nodes, before, end) if not _KEEPS_PROCESSES.search(fault.kind)]
-        if 2 * sum(any(node in fault.nodes for fault in stops) for node in nodes) >= len(nodes):
+        nodes, before = self.groups[site], max(fault.start for fault in breaks) - PING_SECONDS
+        if 2 * len(self._stopped(nodes, before, end)) >= len(nodes):
             return True
         sites = self.groups.keys() - {"ledger", "gateway"}
         was_waiting = any(self.may_be_unconfirmed(other, before, before) for other in sites)

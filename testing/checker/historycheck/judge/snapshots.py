@@ -26,13 +26,26 @@ def in_order(history: History, seen: Visibility) -> list[tuple[Snapshot, dict[st
     }
     # The sites do not hold the vocabulary, so a loss of the ledger may take it.
     kept = not history.all(LedgerLoss)
+    # A ledger that has forgotten a retirement names the site again, until that is repeated.
+    back = [
+        act.site
+        for act in history.all(Act)
+        if act.name == "retire-site" and may_be_forgotten(history, act.start, act.end)
+    ]
+    absent = {site: place for site, place in absent.items() if site not in back}
+
+    def rank(entry: tuple[Snapshot, dict[str, int]]) -> tuple[float, ...]:
+        snapshot, position = entry
+        others = sum(version for site, version in position.items() if site not in back)
+        return others, *(position.get(site, inf) for site in back), snapshot.first_seen
+
     placed = []
     for each in seen.snapshots.values():
         position = {**absent, **each.versions, "the vocabulary": each.vocabulary * kept}
         # A ledger that has lost everything knows of no site added or retired, and its snapshot is before all others.
         is_blank = not kept and not any(each.versions.values())
         placed.append((each, dict.fromkeys(position, -1) if is_blank else position))
-    return sorted(placed, key=lambda entry: (sum(entry[1].values()), entry[0].first_seen))
+    return sorted(placed, key=rank)
 
 
 def _check_names(history: History, seen: Visibility) -> Iterator[Finding]:
@@ -122,7 +135,7 @@ def _check_freshness(history: History, seen: Visibility) -> Iterator[Finding]:
 
 def _check_write_order(history: History, seen: Visibility) -> Iterator[Finding]:
     """Compares each snapshot's last-sent write with the first-acknowledged write that it lacks."""
-    unknown = _never_shown(history, seen)
+    forgotten = _maybe_forgotten(history, seen)
     last_sent: dict[str, list[Fate]] = {name: [] for name in seen.snapshots}
     first_lacking: dict[str, list[Fate]] = {name: [] for name in seen.snapshots}
     for site, all_fates in seen.by_site.items():
@@ -132,10 +145,13 @@ def _check_write_order(history: History, seen: Visibility) -> Iterator[Finding]:
         falling = sorted(fates, key=lambda fate: -fate.absent_at)
         lacking = _highest_so_far(falling, lambda each: -each.acknowledged)
         for name, snapshot in seen.snapshots.items():
-            if (version := snapshot.versions.get(site)) is not None and site not in unknown.get(name, ()):
+            if (version := snapshot.versions.get(site)) is not None:
                 if count := bisect_right(rising, float(version), key=lambda fate: fate.present_at):
                     last_sent[name].append(held[count - 1])
-                if count := bisect_right(falling, float(-version), key=lambda fate: -fate.absent_at):
+                count = bisect_right(falling, float(-version), key=lambda fate: -fate.absent_at)
+                if lost_at := forgotten.get((name, site)):
+                    first_lacking[name] += [fate for fate in falling[:count] if fate.write.sent > lost_at]
+                elif count:
                     first_lacking[name].append(lacking[count - 1])
     for name, snapshot in seen.snapshots.items():
         for later in last_sent[name]:
@@ -145,13 +161,24 @@ def _check_write_order(history: History, seen: Visibility) -> Iterator[Finding]:
                     yield Finding("write-order", snapshot.first_seen, detail)
 
 
-def _never_shown(history: History, seen: Visibility) -> dict[str, set[str]]:
-    """The sites that a ledger which had lost entries named in a snapshot, but that every answer on it missed."""
-    missed: dict[str, set[str]] = {}
-    for read, name, versions in _reads(history):
-        if isinstance(read, Answer) and awaits_rebuild(history, seen.snapshots[name].made, seen.snapshots[name].made):
-            missed[name] = missed.get(name, set(versions)) & set(unread_sites(read))
-    return missed
+def _maybe_forgotten(history: History, seen: Visibility) -> dict[tuple[str, str], float]:
+    """When a snapshot's ledger had been lost, for each site of it that no reply showed or gave a bound for.
+
+    That ledger cannot know what a silent site had acknowledged before, so it has to claim nothing about it.
+    """
+    claimed = {
+        (name, site)
+        for read, name, versions in _reads(history)
+        for site in versions
+        if site not in unread_sites(read) or "undeterminedCount" in read.body
+    }
+    return {
+        (name, site): loss.applied
+        for loss in history.all(LedgerLoss)
+        for name, snapshot in seen.snapshots.items()
+        for site in snapshot.versions
+        if loss.applied < snapshot.made < (loss.rebuilt or loss.end) and (name, site) not in claimed
+    }
 
 
 def _highest_so_far(fates: list[Fate], key: Callable[[Fate], float]) -> list[Fate]:

@@ -14,6 +14,7 @@ from .consents import ConsentJudge
 from .counts import check_privacy
 from .eras import eras, is_leaving
 from .errors import check_error_codes, check_second_starts, check_statuses, check_surges
+from .late_acts import check_late_copies
 from .outages import SETTLE_SECONDS
 from .snapshots import check_chain, check_snapshots
 from .visibility import Visibility
@@ -64,6 +65,7 @@ def judge(history: History) -> Verdict:
     verdict.findings += check_surges(history)
     verdict.findings += check_revocations(history)
     verdict.findings += ConsentJudge(history).check(verdict.counts)
+    verdict.findings += check_late_copies(history, verdict.counts)
     verdict.findings += check_audit_trail(history)
     if history.header.faults_known:
         verdict.findings += AvailabilityJudge(history, seen, verdict.timings).check()

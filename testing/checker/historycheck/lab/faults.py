@@ -10,6 +10,7 @@ from ..history import Finding
 from ..names import DAY, Names
 from .hidden import pause
 from .ledger_losses import LEDGER_LOSSES
+from .overlaps import OVERLAPS
 from .scene import Kind, Scene
 from .slips import SLIPS
 from .traps import TRAPS
@@ -190,6 +191,7 @@ KINDS = {
     "upgrade": UPGRADE,
     **SLIPS,
     **LEDGER_LOSSES,
+    **OVERLAPS,
     **TRAPS,
 }
 

@@ -15,17 +15,18 @@ _UNSEEN_WRITES = 30
 
 
 @contextmanager
-def _lose(how: str, scene: Scene) -> Iterator[None]:
+def lose(plan: Callable[[Scene, LedgerLoss], "Loss"], scene: Scene) -> Iterator[None]:
     loss = LedgerLoss(scene.history.now())
     try:
-        yield from (_UnseenLoss(scene, loss) if how == "unseen" else _Loss(how, scene, loss)).play()
+        yield from plan(scene, loss).play()
     finally:
         loss.end = scene.history.now()
         scene.history.add(loss)
 
 
-class _Loss:
-    def __init__(self, how: str, scene: Scene, record: LedgerLoss) -> None:
+class Loss:
+    def __init__(self, how: str, scene: Scene, record: LedgerLoss, apart: str = "") -> None:
+        """The site that is `apart` is stopped and started by the subclass."""
         self._how = how
         self._scene = scene
         self._record = record
@@ -34,7 +35,8 @@ class _Loss:
         self._ledger = random.sample(scene.nodes.cluster.groups["ledger"], 3)
         self._third = "lost too" if how == "refounded" else random.choice(["lost too"] * 2 + ["lags"] * 2 + ["current"])
         self._losers = self._ledger if self._third == "lost too" else self._ledger[:2]
-        self._down = random.sample(self._sites, len(self._sites))[: random.randint(0, len(self._sites) + 1)]
+        others = [site for site in self._sites if site != apart]
+        self._down = random.sample(others, len(others))[: random.randint(0, len(others) + 1)]
         self._late = self._down[random.randint(0, len(self._down)) :]
         self._gateways = scene.replicas(["gateway"]) if random.random() < 0.6 else []
         scene.fault.detail = (
@@ -58,12 +60,11 @@ class _Loss:
         if token and (self._how != "old-volumes" or self._late != self._down or len(self._down) < len(self._sites)):
             admin.show(token, running, revoked=True)
         if self._late:
-            # A site with a part that waits on a silent one may stay missing, so only the ledger has to serve.
-            self._operator.follow_advice([])
-            self._operator.recover([])
+            self._while_some_are_late()
             time.sleep(_WATCH_SECONDS)
         for site in self._late:
             self._start(site)
+        self._once_all_are_back()
         self._operator.recover(self._sites)
         # A node that the rebuild restarted lacks the lab's settings, and later faults would miss it.
         if restarted := [node for node in self._ledger if self._operator.rebuilt and scene.nodes.adopt(node)]:
@@ -79,6 +80,17 @@ class _Loss:
             admin.show(token, scene.nodes.names, revoked=True)
         admin.load_vocabulary_again()
         admin.read_audit_trail()
+
+    def _while_some_are_late(self) -> None:
+        self._restore_the_ledger()
+
+    def _once_all_are_back(self) -> None:
+        """For the steps that `status` leaves to an admin's decision."""
+
+    def _restore_the_ledger(self) -> None:
+        """A site with a part that waits on a silent one may stay missing, so only the ledger has to serve."""
+        self._operator.follow_advice([])
+        self._operator.recover([])
 
     def _make_history_to_forget(self, token: str | None) -> list[Callable[[], None]]:
         """A revocation, a withdrawal, and a correction whose first site stops before it has heard of the release."""
@@ -135,7 +147,7 @@ class _Loss:
         time.sleep(_WATCH_SECONDS)
 
 
-class _UnseenLoss(_Loss):
+class _UnseenLoss(Loss):
     """All ledger nodes go back, and only a site that is down has seen what they lose. So they serve, unaware."""
 
     def __init__(self, scene: Scene, record: LedgerLoss) -> None:
@@ -162,7 +174,11 @@ class _UnseenLoss(_Loss):
 
 LEDGER_LOSSES = {
     f"ledger-{how}": Kind(
-        partial(_lose, how), "gray", 0, "disk images" * (how in ("old-volumes", "unseen")), needs_state=True
+        partial(lose, _UnseenLoss if how == "unseen" else partial(Loss, how)),
+        "gray",
+        0,
+        "disk images" * (how in ("old-volumes", "unseen")),
+        needs_state=True,
     )
     for how in ["emptied", "old-files", "old-volumes", "refounded", "unseen"]
 }

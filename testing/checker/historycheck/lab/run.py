@@ -19,6 +19,7 @@ from .leaks import find_erased, find_leaks
 from .ledger_losses import LEDGER_LOSSES
 from .nemesis import Nemesis
 from .nodes import Layout, Nodes
+from .overlaps import OVERLAPS
 from .runaway import abandon_heavy_queries
 from .schedule import Planned, disasters, draw, finale, scattered, traps, with_acts, with_upgrade
 from .slips import SLIPS, fill_foreign
@@ -44,6 +45,8 @@ class Settings:
     lacks: list[str]
     withdrawals: float
     upgrade_to: Path | None
+    overlaps: list[str]
+    late_acts: bool
 
 
 def run(settings: Settings) -> History:
@@ -53,7 +56,7 @@ def run(settings: Settings) -> History:
             raise RuntimeError(f"halvern does not run: {built.stderr}")
     sandboxed = sandbox.enter()
     # A run that hangs ends with every thread's stack. Only the sandbox would end the nodes with it.
-    long_episodes = settings.finales + settings.slips + settings.ledger_losses + settings.traps
+    long_episodes = settings.finales + settings.slips + settings.ledger_losses + settings.traps + len(settings.overlaps)
     faulthandler.dump_traceback_later(900 + 30 * settings.faults + 120 * long_episodes, exit=sandboxed)
     history = History(path=settings.out / "history.jsonl")
     work = Path(tempfile.mkdtemp(prefix="cluster-", dir=settings.out))
@@ -94,6 +97,9 @@ def _plan(settings: Settings) -> list[list[Planned]]:
     )
     for number in range(settings.finales):
         episodes += finale(settings.seed + 1000 * number, last_sites)
+    # They come last, since no fault can strike a site that is retired.
+    for kind in filter(settings.overlaps.__contains__, OVERLAPS):
+        episodes += disasters(settings.seed, [kind], 1, None)
     return episodes
 
 
@@ -108,7 +114,7 @@ def _exercise(
         cluster, history, settings.seed, True, settings.pace, settings.lacks, settings.layout.later_site
     )
     nemesis = Nemesis(nodes, history, recorder, foreign)
-    recorder.start(one_vocabulary=settings.ledger_losses > 0, withdrawals=settings.withdrawals)
+    recorder.start(bool(settings.ledger_losses or settings.overlaps), settings.withdrawals, settings.late_acts)
     if settings.upgrade_to:
         nodes.next_release = settings.upgrade_to
         episodes = with_upgrade(episodes, settings.seed, cluster.groups)

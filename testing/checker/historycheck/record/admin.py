@@ -12,12 +12,12 @@ from pathlib import Path
 from random import Random
 
 from ..cluster import Cluster
-from ..history import Act, AuditTrail, Finding, History, Json, TokenUse
+from ..history import CONSENT, Act, AuditTrail, Command, Finding, History, Json, TokenUse
 from ..names import DAY, Names, iso
 from ..queries import GROUP_CODE, PLAIN_CODES
+from .late_acts import Copy, LateActs
 
 _PATIENCE_SECONDS = 120
-_CONSENT = "--lose-withdrawals"
 GAP_ACT = "rebuild-ledger"
 
 
@@ -57,10 +57,20 @@ class Admin:
             if self.revoke(token, random):
                 self.show(token, nodes, revoked=True)
 
+    def revoke_before_a_copy(self, late: LateActs, random: Random) -> None:
+        """The request that makes a token comes again after its revocation, or only then."""
+        token, grant = _new_token("counts")
+        late.send(making := Copy("PUT", _path(token), grant), random)
+
+        def opens() -> bool | None:
+            node = random.choice(self._cluster.groups["gateway"])
+            return {200: True, 401: False}.get(self._cluster.request(node, "GET", "/v1/token", token=token).status)
+
+        if self.revoke(token, random):
+            making.shows = opens
+
     def issue(self, role: str, random: Random) -> str | None:
-        token = f"hv1_{secrets.token_urlsafe(32)}"
-        # It outlasts any jump of a clock.
-        grant = {"hash": _hash(token), "roles": [role], "expires": iso(int(time.time()) + 2000 * DAY)}
+        token, grant = _new_token(role)
         return token if self._about_token("PUT", token, random, grant) == 200 else None
 
     def revoke(self, token: str, random: Random) -> bool:
@@ -81,8 +91,7 @@ class Admin:
 
     def _about_token(self, method: str, token: str, random: Random, body: Json | None = None) -> int:
         node = random.choice(self._cluster.groups["ledger"])
-        path = f"/v1/admin/tokens/checker-{_hash(token)[:12]}"
-        return self._cluster.request_in_turn(node, method, path, body).status
+        return self._cluster.request_in_turn(node, method, _path(token), body).status
 
     def read_audit_trail(self) -> None:
         start = self._history.now()
@@ -99,15 +108,20 @@ class Admin:
         self._history.add(Finding("audited", start, f"no ledger node gave the trail: {reply.status} {reply.json()}"))
 
     def perform(self, act: Act, *words: str | Path, java_options: str = "") -> None:
-        until = self._history.now() + _PATIENCE_SECONDS
+        """A demand for consent is met, and noted for the judge."""
+        tried = self._history.now()
+        until = tried + _PATIENCE_SECONDS
         while (done := self._cluster.command(*words, java_options=java_options)).returncode:
-            if act.name == "accept-loss" and _CONSENT in done.stderr and _CONSENT not in words:
-                words = (*words, _CONSENT)
+            refusal = Command(list(map(str, words)), tried, self._history.now(), done.returncode, done.stderr)
+            if refusal.demands_consent and CONSENT not in words:
+                self._history.add(refusal)
+                words = (*words, CONSENT)
             if self._history.now() > until or self._give_up.wait(1):
                 self._history.add(
                     Finding("admin", act.start, f"halvern {' '.join(map(str, words))}: {done.stderr[-400:]}")
                 )
                 break
+            tried = self._history.now()
         act.end, act.output = self._history.now(), done.stdout + done.stderr
         if versions := re.findall(r"version (\d[\d,]*)", done.stdout):
             act.version = int(versions[-1].replace(",", ""))
@@ -115,6 +129,16 @@ class Admin:
         if last_lost := re.search(r"Version (\d[\d,]*) and the others", done.stdout):
             act.version = int(last_lost[1].replace(",", "")) + 1
         self._history.add(act)
+
+
+def _new_token(role: str) -> tuple[str, Json]:
+    token = f"hv1_{secrets.token_urlsafe(32)}"
+    # It outlasts any jump of a clock.
+    return token, {"hash": _hash(token), "roles": [role], "expires": iso(int(time.time()) + 2000 * DAY)}
+
+
+def _path(token: str) -> str:
+    return f"/v1/admin/tokens/checker-{_hash(token)[:12]}"
 
 
 def _hash(token: str) -> str:

@@ -6,18 +6,21 @@ from random import Random
 from ..cluster import Cluster
 from ..history import Consent, Event, Finding, History, RollCall
 from ..names import FIRST_DAY, Names
+from .late_acts import Copy, LateActs
 from .writers import Writers
 
+_PATH = "/v1/admin/withdrawals"
 _ERASABLE = 4
 _TIMEOUT_MS = 4000
 _ERASURE_SECONDS = 120
 
 
 class Consents:
-    def __init__(self, cluster: Cluster, history: History, writers: Writers) -> None:
+    def __init__(self, cluster: Cluster, history: History, writers: Writers, late: LateActs | None) -> None:
         self._cluster = cluster
         self._history = history
         self._writers = writers
+        self._late = late
         self._names = Names(history.header.tag)
         self._snapshots: list[str] = []
 
@@ -38,7 +41,7 @@ class Consents:
         order = random.choices(["hide", "undo", "erase"], [5, 5, 1])[0]
         volunteers = self._names.volunteers
         patients = [random.choice(volunteers[:_ERASABLE])] if order == "erase" else random.sample(volunteers, 2)
-        self._send(order, patients, random)
+        self._send(order, patients, random, self._late)
 
     def change_all(self, random: Random) -> None:
         """For a ledger to forget."""
@@ -78,13 +81,16 @@ class Consents:
     def _is_erased(self, random: Random) -> bool:
         acts = [act for act in self._history.all(Consent) if (act.order, act.status) == ("erase", 200)]
         node = random.choice(self._cluster.groups["ledger"])
-        if not acts or not self._cluster.request(node, "GET", "/v1/admin/withdrawals").json().get("complete"):
+        if not acts or not self._cluster.request(node, "GET", _PATH).json().get("complete"):
             return False
         self._history.mark("erased", " ".join({patient for act in acts for patient in act.patients}))
         return True
 
-    def _send(self, order: str, patients: list[str], random: Random) -> None:
+    def _send(self, order: str, patients: list[str], random: Random, late: LateActs | None = None) -> None:
         node, start = random.choice(self._cluster.groups["ledger"]), self._history.now()
         request = {"patients": patients, "erase": order == "erase", "undo": order == "undo"}
-        reply = self._cluster.request_in_turn(node, "POST", "/v1/admin/withdrawals", request, timeout=60)
+        if late:
+            reply = late.send(Copy("POST", _PATH, request), random)
+        else:
+            reply = self._cluster.request_in_turn(node, "POST", _PATH, request, timeout=60)
         self._history.add(Consent(order, patients, start, self._history.now(), reply.status))

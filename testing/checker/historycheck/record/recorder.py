@@ -20,6 +20,7 @@ from ..names import censuses_for
 from .admin import Admin
 from .consents import Consents
 from .flood import Flood
+from .late_acts import LateActs
 from .readers import Readers
 from .researchers import Researcher
 from .sources import Source
@@ -61,7 +62,7 @@ class Recorder:
         self.flood = Flood(cluster, history, self.writers, self.readers)
         self.consents: Consents | None = None
 
-    def start(self, one_vocabulary: bool = False, withdrawals: float = 0) -> None:
+    def start(self, one_vocabulary: bool = False, withdrawals: float = 0, late_acts: bool = False) -> None:
         """A ledger that is lost may use a vocabulary's number again, so such a run keeps to one."""
         writers, readers = self.writers, self.readers
         self.admin.keeps_one_vocabulary = one_vocabulary
@@ -73,8 +74,9 @@ class Recorder:
             self.admin.load_vocabulary(self._random)
         for query in readers.queries[:10]:
             readers.ask(query, self._random)
+        late = LateActs(self._cluster, self._history) if late_acts else None
         if withdrawals:
-            self.consents = Consents(self._cluster, self._history, writers)
+            self.consents = Consents(self._cluster, self._history, writers, late)
             self.consents.enrol(self._random)
         has_sources = "sources" not in self._history.header.lacks
         self._history.mark("load-start")
@@ -109,6 +111,10 @@ class Recorder:
             self.every(self.consents.change, 0.3 * withdrawals * self._pace, 1 if withdrawals > 1 else 2)
             self.every(self.consents.call_roll, 4 * self._pace, 30)
             self.every(self.consents.ask_whether_erased, 0.3 * self._pace, 1)
+        if late:
+            self.every(partial(self._pin_and_release, late), 0.6 * self._pace, 1)
+            self.every(partial(self.admin.revoke_before_a_copy, late), 0.4 * self._pace, 2)
+            self.every(late.repeat_one, 6 * self._pace, 10)
         self._spawn(self._watch_machine)
         if not self._history.header.faults_known:
             for node in self._cluster.nodes_of(writers.sites):
@@ -178,6 +184,10 @@ class Recorder:
             questions = [(snapshot, buckets) for snapshot, writes in doubts for buckets in censuses_for(writes)]
             if not questions or not self._take_censuses(questions):
                 return
+
+    def _pin_and_release(self, late: LateActs, random: Random) -> None:
+        if snapshot := self.readers.census(None, [0], self.readers.gateway(random)).body.get("snapshot"):
+            late.pin_and_release(snapshot["id"], random)
 
     def _take_censuses(self, questions: list[tuple[str, list[int]]]) -> bool:
         failures: list[str] = []

@@ -53,7 +53,8 @@ final class WithdrawTest {
         .contains("Not confirmed by c,");
     // The ledger's tables keep the names of c until it is back. Compression mostly hides that.
     assertThat(holdersButTotals())
-        .filteredOn(file -> !(file.startsWith(folderOf("ledger-1")) && file.toString().endsWith(".sst")))
+        .filteredOn(
+            file -> !(file.startsWith(folderOf("ledger-1")) && file.toString().endsWith(".sst")))
         .isNotEmpty()
         .allMatch(file -> file.startsWith(folderOf("c-1")));
     assertThat(((Answer.Incomplete) ask(pinned)).certainMembers()).containsExactly("stays");

@@ -215,7 +215,9 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     demand.release();
     return Deadline.after(patience)
         .await(
-            ledger.contact().unlessLost(check.copy(), LedgerContact.CUT_OFF + ". So it cannot check the token"),
+            ledger
+                .contact()
+                .unlessLost(check.copy(), LedgerContact.CUT_OFF + ". So it cannot check the token"),
             "this node cannot check the token, since the ledger does not answer");
   }
 

@@ -49,7 +49,8 @@ record CarriedCorrection(
     for (Field field : RowFields.in(correction, today)) {
       if (before.get(field).equals(field.digestOf(today))) {
         continue;
-      } else if (isCorrected(field, before)) {
+      }
+      if (isCorrected(field, before)) {
         after.put(field, CONTESTED);
       } else if (partsValueFromUnit(field, before, today)) {
         stop("of its value and unit, its row has changed the one that was not corrected");

@@ -430,22 +430,6 @@ final class WithdrawnPatientsTest extends ThreeSites {
     }
   }
 
-  @Test
-  void anErasureThatStallsWithItsBallotDoesNotOverruleALaterUndo() {
-    WithdrawalsNow stalled = ballot();
-    act(Order.UNDO, a, b);
-    assertRefused(CONFLICT, () -> change(Order.ERASE, stalled));
-    assertThat(list().hides("p")).isFalse();
-
-    act(Order.HIDE, a, b);
-    assertRefused(CONFLICT, () -> change(Order.ERASE, stalled));
-    assertThat(list().erases("p")).isFalse();
-
-    act(Order.ERASE, a, b);
-    change(Order.ERASE, stalled);
-    assertThat(list().erases("p")).isTrue();
-  }
-
   private WithdrawalsNow ballot() {
     return ledger.admin.takeBallot("admin", new byte[0], Order.HIDE);
   }

@@ -99,11 +99,7 @@ final class LinkedRecords {
     Set<ByteString> others = new HashSet<>();
     if (order == Order.ERASE) {
       // A name that has been erased no longer leads to the patient's other one.
-      SiteLinks.Found before = sites.around(named);
-      if (!before.pairs().isEmpty()) {
-        Predicate<Entry> isInTime = entry -> entry.ballot() <= act.getBallot();
-        others.addAll(carry(who, where(named, listOf(admin.withdrawals()), isInTime), before, act));
-      }
+      others.addAll(carry(who, named, sites.around(named), act));
     }
     once.changeWithdrawals(who, ByteString.copyFrom(named).toByteArray(), order, act);
     // In this order, a load that is staged after the sites were asked finds the patients hidden.

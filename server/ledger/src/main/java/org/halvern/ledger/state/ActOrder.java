@@ -35,7 +35,7 @@ record ActOrder(Store store, Recovery recovery) {
     if (command.hasTurn()
         && change.subjects().stream()
             .anyMatch(subject -> opposedTurn(latest(subject), change) >= turn)) {
-      throw overtaken();
+      throw tooLate("an act that was sent after this one has overtaken it");
     }
     Result result = action.get();
     // A token that was revoked in vain may be one whose making is still on its way.
@@ -99,10 +99,6 @@ record ActOrder(Store store, Recovery recovery) {
       throw tooLate("the ledger was rebuilt, or has lost entries, since this request was made");
     }
     return number;
-  }
-
-  static Refusal overtaken() {
-    return tooLate("an act that was sent after this one has overtaken it");
   }
 
   private static Refusal tooLate(String why) {

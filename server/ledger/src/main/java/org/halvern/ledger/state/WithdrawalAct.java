@@ -19,22 +19,7 @@ record WithdrawalAct(ChangeWithdrawals change, Withdrawals list) {
     Order order = Order.valueOf(change.getOrder());
     Withdrawals named =
         Withdrawals.of(change.getKeys().asReadOnlyByteBuffer(), order, change.getBallot());
-    if (order == Order.ERASE) {
-      requireNotOvertaken();
-    }
     return order == Order.UNDO ? undoing(named) : hiding(named);
-  }
-
-  /**
-   * An erasure beats every ballot in the list, so a late one must be stopped here. Only a ledger
-   * whose nodes all know this rule gives out paired ballots.
-   */
-  private void requireNotOvertaken() {
-    long ballot = change.getBallot();
-    Predicate<Entry> isLater = entry -> entry.ballot() > ballot && !entry.isErased();
-    if (ballot > Withdrawals.FIRST_PAIRED_BALLOT && !among(change.getKeys(), isLater).isEmpty()) {
-      throw ActOrder.overtaken();
-    }
   }
 
   private Withdrawals undoing(Withdrawals shown) {

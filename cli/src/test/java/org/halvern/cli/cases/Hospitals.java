@@ -59,6 +59,10 @@ final class Hospitals implements AutoCloseable {
     cluster.restore("a", backup);
   }
 
+  List<String> names() {
+    return List.copyOf(names);
+  }
+
   InProcessCluster cluster() {
     return cluster;
   }

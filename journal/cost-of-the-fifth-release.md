@@ -17,3 +17,20 @@
 A count's median is 6% slower, and was slower in every run. The page's is 5% slower, though the ranges overlap. Both take 5 to 6% more CPU. We have not looked for the fix that causes it. Writes and loads show no cost.
 
 Not timed: blurred comparisons, which take one more round; ATLAS definitions; and loads that renumber their rows, which now store a retraction for each old id.
+
+## With whole deals and the stricter ledger
+
+The same runs against `598492fa`, on a noisier host. The second of 0.4.0 waited 115 s for cores, and the third of `598492fa` 38 s.
+
+| In the order of the runs | 0.4.0 | `598492fa` |
+| --- | --- | --- |
+| A count, p50 ms | 33.3, 53.8, 31.1 | 33.6, 40.6, 47.0 |
+| A count, p99 ms | 123, 181, 107 | 117, 152, 157 |
+| The page's request, p50 ms | 27.2, 41.3, 29.9 | 27.3, 29.1, 38.9 |
+| A write, p50 ms | 31.0, 40.7, 37.4 | 31.7, 31.8, 40.5 |
+| A write, p99 ms | 68.1, 76.9, 70.1 | 66.4, 66.1, 82.0 |
+| A first load of GiBleed, s | 3.7, 4.9, 4.8 | 4.1, 4.1, 4.5 |
+| The same with `--deal`, s | 3.7, 4.5, 5.1 | 4.8, 4.4, 5.1 |
+| And again with `--replace`, s | 4.6, 5.1, 5.8 | 5.6, 5.1, 5.2 |
+
+All ranges overlap, so these runs settle little. The median of a count's three p50s is 22% higher. In the one quiet pair, the first, queries are within 1%, and a dealt load takes a second longer.

@@ -6,4 +6,4 @@
 - **Fix.** Each replica states its configured group in surveys. A seat goes only once most of the leader's group has answered, and none of them lists that node. Until then the leader needs a majority of all five seats.
 - **Why it is enough.** The stale leader's majority includes another of the old nodes, whose file has the edit. Only if most of the old hosts missed it can they still agree on the old group, which is then no different from an operator's shrinking it.
 - **Cost.** One added field, which 0.4.0 ignores; its replicas list nobody, so they hold nothing back. A removal now waits for the edit on every host that answers.
-- **Test.** `ResizedGroupTest.aLeaderWithAnOldConfigurationUnseatsNobody`.
+- **Test.** `ResizedGroupTest.aLeaderWithAnOldConfigurationUnseatsNobody`. `norDoMostOfTheOldHostsTogether` marks what is left.

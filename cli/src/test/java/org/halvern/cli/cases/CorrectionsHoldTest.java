@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.halvern.cli.Run;
 import org.halvern.client.Correction;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -522,6 +523,42 @@ final class CorrectionsHoldTest {
       assertThat(sites.run("load", where, "--source", who, delta).expect(2).err())
           .contains(wrong.id());
     }
+  }
+
+  @Test
+  @KnownBug("the exit of the row's return")
+  void soDoesOneThatReturnsWithAnotherValueToo() throws IOException {
+    load(omop("1,2024-01-05,41")).succeeded();
+    retract(POTASSIUM);
+    load(omop(), "--replace", "--yes").succeeded();
+    assertThat(load(omop("3,2024-05-01,14"), "--add").exitCode())
+        .as("the exit of the row's return")
+        .isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("the visit that the reload gave")
+  void aCorrectionFromBeforeAnUnloadKeepsWhatTheReloadChanged() throws IOException {
+    load(resultInVisit(1, "e1", 41)).succeeded();
+    Event old = only(POTASSIUM);
+    sites.run("unload", "--site", "a", "--source", who).succeeded();
+    load(resultInVisit(2, "e2", 41)).succeeded();
+    var _ = catchThrowable(() -> correctValue(old, 4.1));
+    assertThat(only(POTASSIUM).details().visit())
+        .as("the visit that the reload gave")
+        .isEqualTo("e2");
+  }
+
+  @Test
+  @KnownBug("the id of the death")
+  void anIdDoesNotPassOnOnceAnUnloadHasExpired() throws IOException {
+    load(fhir(Fhir.patient(who, 1, ""))).succeeded();
+    Event birth = only("PERSON:birth");
+    sites.run("unload", "--site", "a", "--source", who).succeeded();
+    sites.run("snapshots", "expire", "--older-than", "0", "--force").succeeded();
+    var _ = sites.backUp(); // It waits until the rows are gone.
+    load(fhir(Fhir.patient(who, 2, ",'deceasedDateTime':'2024-03-02'"))).succeeded();
+    assertThat(only("PERSON:death").id()).as("the id of the death").isNotEqualTo(birth.id());
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.TestCluster;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,28 @@ final class LoadAfterLossTest {
       sites.load(tables, "--replace", "--visits", kinds).succeeded();
       sites.load(export, "--replace", "--yes").succeeded();
       sites.load(export, "--replace").succeeded();
+    }
+  }
+
+  @Test
+  @KnownBug("the exit of the replay")
+  void aReplayThatGivesOtherIdsStopsThoughTheFolderIsLostToo() throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      sites.load(sites.omop("1,p1,7")).succeeded();
+      Path backup = sites.backUp();
+      sites
+          .load(sites.folder("a.ndjson", Fhir.lines(List.of(Fhir.patient("p2", 1, "")))))
+          .succeeded();
+      String dead = Fhir.patient("p2", 2, ",'deceasedDateTime':'2024-03-01'");
+      Path export = sites.folder("a.ndjson", Fhir.lines(List.of(dead)));
+      sites.load(export, "--replace").succeeded();
+
+      sites.restore(backup);
+      TestCluster.delete(sites.clusterFolder().resolve("sources"));
+
+      assertThat(sites.load(export, "--replace").exitCode())
+          .as("the exit of the replay")
+          .isEqualTo(2);
     }
   }
 

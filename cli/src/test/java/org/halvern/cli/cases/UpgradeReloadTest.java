@@ -28,6 +28,7 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,16 @@ final class UpgradeReloadTest {
     sites.load(data).succeeded();
     assertThat(sites.with("LAB")).containsExactly("p1 180.0");
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  }
+
+  @Test
+  @KnownBug("the feed's event")
+  void aFeedsRandomIdOutlastsTheUnloadingOfLegacy() {
+    sites.write("a", EventFields.of("hQ7xK2mZp9TfA4wLc", 1, "p1", "LAB", 0, 180, ""));
+
+    sites.run("unload", "--site", "a", "--source", "legacy");
+
+    assertThat(sites.with("LAB")).as("the feed's event").containsExactly("p1 180.0");
   }
 
   @Test

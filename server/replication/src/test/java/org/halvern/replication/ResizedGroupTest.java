@@ -24,6 +24,7 @@ import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.IdentityFile;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.state.Tuning;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,19 @@ class ResizedGroupTest {
       group.network.outdatedGroups.put(leader, List.of(leader, others.get(0), others.get(1)));
 
       TestGroup.never("it shrinks the group", () -> group.knownMembers(leader).size() == 3);
+    }
+  }
+
+  @Test
+  @KnownBug("they shrink the group")
+  void norDoMostOfTheOldHostsTogether() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 5, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      List<String> old = List.of(leader, group.followers().get(0), group.followers().get(1));
+
+      old.forEach(node -> group.network.outdatedGroups.put(node, old));
+
+      TestGroup.never("they shrink the group", () -> group.knownMembers(leader).size() == 3);
     }
   }
 

@@ -7,7 +7,7 @@
 - **Wrong guess.** That the round was the signal. On one machine, equal rounds left it all: it is the work on the patient. They stay, since a call between hospitals takes far longer.
 - **Cost.** 50 ms on average, and up to six rounds to all sites, for such tokens alone.
 - **Left.** The pause hides a few milliseconds, not the work on a patient of very many events. Asking an incomplete answer again is free, so it can be averaged while a site is down. A `status` token still reads a node's CPU time. None of these was tried.
-- **Test.** `RequestsTest.aBlurredQueryMakesTheSameCallsWhateverThePatientsHave`. `DisclosureTest` checks the pause's spread, but only this measurement shows that the gateway takes it.
+- **Test.** `RequestsTest.aBlurredQueryMakesTheSameCallsWhateverThePatientsHave`. `DisclosureTest` checks the pause's spread, and `BlurredPauseTest` that the gateway takes it before it asks a site.
 
 Three sites on one busy machine, by the client's clock. Each cell has the pairs, of 120, in which the matching query was slower, and the median difference.
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.formats.PackedAnswer;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.Vocabularies;
@@ -90,6 +91,8 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     @Override
     public Future<Grant> spendQuery(String token, long question, int weight) {
       chargedQueries.addAndGet(weight);
+      paidNanos = System.nanoTime();
+      nanosFromPaymentToCall.set(Long.MAX_VALUE);
       return CompletableFuture.completedFuture(new Grant(ByteString.copyFromUtf8("key"), false));
     }
 
@@ -135,6 +138,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   final AtomicInteger helpedShares = new AtomicInteger();
 
   final AtomicInteger chargedQueries = new AtomicInteger();
+  final AtomicLong nanosFromPaymentToCall = new AtomicLong();
   final AtomicInteger offers = new AtomicInteger();
   final AtomicInteger heldCalls = new AtomicInteger();
   final AtomicInteger finds = new AtomicInteger();
@@ -148,6 +152,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   volatile boolean mayHideTooMany;
   volatile boolean findsNoLedger;
   volatile boolean fetchesVocabulary;
+  private volatile long paidNanos;
   volatile String token;
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
   volatile ImmutableSet<String> withheldSites = ImmutableSet.of();
@@ -281,6 +286,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
       String replica, SiteMatcher matcher, SummaryCall asked, RpcCall call)
       throws InterruptedException {
     calls.add(replica);
+    nanosFromPaymentToCall.accumulateAndGet(System.nanoTime() - paidNanos, Math::min);
     if (refusals.containsKey(replica)) {
       throw refusals.get(replica);
     }

@@ -38,4 +38,4 @@ The same model changed the engine, the reference and that copy, so these points 
 
 ## What stays uneven
 
-A date alone as a step is 00:00 UTC. So `THE NEXT` does not find a date alone on the day of a later timed entry, and an exit 36 hours after a date alone holds less than one 24 hours after it. West of UTC, a span that ends in the evening holds the next date alone, even under a clip to its last date, which does not cut it. `BY DAY` avoids all three.
+A date alone as a step is 00:00 UTC. So `THE NEXT` does not find a date alone on the day of a later timed entry, and an exit 36 hours after a date alone holds less than one 24 hours after it. West of UTC, a span that ends in the evening holds the next date alone, unless it is clipped to its last date. `BY DAY` avoids all three.

@@ -5,6 +5,6 @@
 - **Cause.** Both went by the latest end alone. Of a time and a date alone, each can hold what the other does not. Starts that were clipped to a date had the same fault.
 - **Fix.** A clipped period is asked together with its clipped parts. A limit from a span has a time of each kind, and a row may meet either.
 - **What failed.** Clipping the united spans held the evening before the first date, since uniting forgets which starts were dates alone. Then a part that ended on the last evening held the next date alone, which the brute force found. Parts that end after the last date's last second in UTC are now left to the joined period.
-- **Still open.** Such a stay alone holds the next date, with or without the clip, since a timed end goes by its instant (`norDoesThatPartAlone`, marked). No kind of end holds its own date alone and stops at an hour, so this needs a new one. There was no time to try it.
+- **Later.** Such a stay alone [held the next date too](clip-holds-the-next-date.md).
 - **Cost.** Without `BY DAY`, up to twice the rows under a clip, and two more look-ups for each `SAME SPAN`; not measured. Plans have two more fields.
 - **Test.** `LocalDatesTest.aClipThatCutsNothingLeavesWhatAJoinedPeriodHolds` and `theSameSpanHoldsAllThatItsPartsDo`.

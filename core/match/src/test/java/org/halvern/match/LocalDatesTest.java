@@ -21,7 +21,6 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -406,12 +405,35 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the date after the clip")
   void norDoesThatPartAlone() {
     given("p stay 2021-01-02T12:00-08:00 2021-01-03T20:00-08:00", "p dx 2021-01-04");
     assertThat(answer("'dx' AND DURING ('stay' CLIPPED TO '2021-01-03')"))
         .as("the date after the clip")
         .isEmpty();
+  }
+
+  @Test
+  void noFormSeesTheDateAfterAClipAndAllSeeItsLastEvening() {
+    Map.of(
+            "date", "2021-01-03",
+            "evening", "2021-01-03T22:00-05:00",
+            "night", "2021-01-03T21:00-08:00",
+            "next", "2021-01-04")
+        .forEach(
+            (patient, time) ->
+                given(
+                    patient + " stay 2021-01-02T12:00-08:00 2021-01-03T20:00-08:00",
+                    patient + " earlier 2020-01-01 2020-01-02",
+                    patient + " later 2021-02-01",
+                    patient + " dx " + time));
+    String clipped = "('stay' CLIPPED TO '2021-01-03')";
+    for (String spans : List.of(clipped, "('earlier' OR " + clipped + ")")) {
+      assertMembers("'dx' AND DURING " + spans, "date", "evening");
+      assertMembers("'dx' AND 'stay' IN THE SAME SPAN OF " + spans, "date", "evening");
+      assertMembers("'stay' AND 'dx' WHOLLY IN THE SAME SPAN OF " + spans, "date", "evening");
+      assertMembers(
+          "'later' AND DURING ('dx' LASTING UNTIL THE END OF " + spans + ")", "night", "next");
+    }
   }
 
   @Test

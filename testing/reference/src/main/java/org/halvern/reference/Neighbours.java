@@ -172,9 +172,12 @@ final class Neighbours {
     }
     found = found.filter(row -> lies(row, guard.where(), step));
     for (Guard.Clip clip : guard.clips()) {
-      List<StepMatch> parts = steps.spanAround(clip.spans(), step.from());
+      List<StepMatch> parts = Steps.spanAround(steps.wholes(clip.spans()), step.from());
+      List<StepMatch> dates = Steps.spanAround(steps.untilLastDates(clip.spans()), step.from());
       Predicate<Moment> lastsUntil =
-          edge -> parts.stream().anyMatch(part -> edge.isAtOrBefore(part.to()));
+          edge ->
+              Stream.of(parts, dates)
+                  .allMatch(span -> span.stream().anyMatch(part -> edge.isAtOrBefore(part.to())));
       found =
           found.filter(
               row ->

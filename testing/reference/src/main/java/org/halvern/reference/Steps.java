@@ -30,6 +30,7 @@ final class Steps {
   private final IdentityHashMap<Pattern, List<StepMatch>> matches = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<StepMatch>> storedRows = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<List<StepMatch>>> united = new IdentityHashMap<>();
+  private final IdentityHashMap<Pattern, List<List<StepMatch>>> stretched = new IdentityHashMap<>();
   private final Neighbours neighbours = new Neighbours(this);
 
   /**
@@ -165,23 +166,51 @@ final class Steps {
   }
 
   private Stream<StepMatch> holding(Pattern spans, Moment from, Moment to) {
-    return wholes(spans).stream()
+    return holding(untilLastDates(spans), from, to).findAny().isPresent()
+        ? holding(wholes(spans), from, to)
+        : Stream.empty();
+  }
+
+  private static Stream<StepMatch> holding(List<List<StepMatch>> wholes, Moment from, Moment to) {
+    return wholes.stream()
         .flatMap(List::stream)
         .filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
   }
 
   /** The parts of the span that holds the moment, if one does. */
-  List<StepMatch> spanAround(Pattern spans, Moment moment) {
-    return holding(spans, moment)
-        .flatMap(part -> wholes(spans).stream().filter(whole -> whole.contains(part)).findFirst())
+  static List<StepMatch> spanAround(List<List<StepMatch>> wholes, Moment moment) {
+    return Moment.extreme(holding(wholes, moment, moment).toList(), StepMatch::to, true)
+        .flatMap(part -> wholes.stream().filter(whole -> whole.contains(part)).findFirst())
         .orElse(List.of());
   }
 
-  private List<List<StepMatch>> wholes(Pattern spans) {
-    List<List<StepMatch>> all = united.get(spans);
+  List<List<StepMatch>> wholes(Pattern spans) {
+    return unitedOnce(united, spans, this::spans);
+  }
+
+  /** The spans hold only what these do too, and so nothing after the last date of a clip. */
+  List<List<StepMatch>> untilLastDates(Pattern spans) {
+    return unitedOnce(stretched, spans, this::stretched);
+  }
+
+  private Stream<StepMatch> stretched(Pattern spans) {
+    return switch (spans) {
+      case Pattern.Periods periods when periods.clipDates().max() < FOREVER ->
+          clipped(spans(periods).map(span -> StepMatch.period(span.from(), Moment.OPEN)), periods);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          branches.stream().flatMap(this::stretched);
+      default -> spans(spans);
+    };
+  }
+
+  private static List<List<StepMatch>> unitedOnce(
+      IdentityHashMap<Pattern, List<List<StepMatch>>> known,
+      Pattern spans,
+      Function<Pattern, Stream<StepMatch>> parts) {
+    List<List<StepMatch>> all = known.get(spans);
     if (all == null) {
-      all = Spans.wholes(spans(spans));
-      united.put(spans, all);
+      all = Spans.wholes(parts.apply(spans));
+      known.put(spans, all);
     }
     return all;
   }

@@ -92,9 +92,18 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
           case Exit.Offset(Anchor from, long seconds) -> ops.after(from, seconds);
           case Exit.Next(Pattern term) ->
               ops.add(new Op.Find(steps.rows(term, Need.NOTHING.datedIf(dated)), ops.start(), 1));
-          case Exit.SpanEnd(Pattern spans) ->
-              ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER, null));
+          case Exit.SpanEnd(Pattern spans) -> endOf(spans, dated);
         });
+  }
+
+  private int endOf(Pattern spans, boolean dated) {
+    int end = ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER, null));
+    // Past a last date this start never comes. Otherwise it is set back, so that the end is later.
+    return steps
+        .untilLastDates(spans)
+        .map(dates -> ops.add(new Op.Cover(dates, ops.start(), false, NEVER, null)))
+        .map(start -> ops.extreme(true, List.of(end, ops.plus(start, -FOREVER / 2))))
+        .orElse(end);
   }
 
   /** The first steps of matches. A sequence keeps only instants, so each is read again for more. */

@@ -21,6 +21,7 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -434,6 +435,15 @@ class LocalDatesTest {
       assertMembers(
           "'later' AND DURING ('dx' LASTING UNTIL THE END OF " + spans + ")", "night", "next");
     }
+  }
+
+  @Test
+  @KnownBug("the date before the clip")
+  void aClipHoldsNoEveningBeforeItsFirstDateInAnotherZone() {
+    given("p stay 2020-03-02T00:00+01:00 2020-03-03T12:00+01:00", "p dx 2020-03-01T21:00-05:00");
+    assertThat(answer("'dx' AND DURING ('stay' CLIPPED FROM '2020-03-02')"))
+        .as("the date before the clip")
+        .isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import org.halvern.match.plan.Op;
 import org.halvern.match.wire.RecordCodec;
 import org.halvern.model.Times;
 import org.halvern.model.query.Range;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ClippingTest {
@@ -22,6 +23,23 @@ class ClippingTest {
       stay.add(-20 * HOUR, -3 * HOUR, 0, 0, Datings.ofRow(east, east));
       assertThat(Clipping.clipped(stay.build(), clip, scratch).starts[0]).isZero();
       assertThat(Clipping.clipped(stay.build(), old, scratch).starts[0]).isEqualTo(-3 * HOUR);
+    }
+  }
+
+  /** That gateway joins the patients of several sites itself, and keeps the first start's date. */
+  @Test
+  @KnownBug("the local start that 0.4.0 gives")
+  void aSiteJoinsPeriodsForAnOldGatewayAsThatGatewayDoes() {
+    Op.Join old = RecordCodec.decode(RecordCodec.encode(new Op.Join(0, 0), 7), Op.Join.class);
+    try (Scratch scratch = Scratch.borrow()) {
+      long east = Datings.of(Datings.TIMED, 0, HOUR);
+      long west = Datings.of(Datings.TIMED, 0, -5 * HOUR);
+      var stays = new RowsBuilder(scratch);
+      stays.add(-HOUR, 48 * HOUR, 0, 0, Datings.ofRow(east, west));
+      stays.add(2 * HOUR, 8 * HOUR, 0, 0, Datings.ofRow(west, west));
+      assertThat(SpanSweeps.joined(stays.build(), old.gap(), scratch).localStart(0))
+          .as("the local start that 0.4.0 gives")
+          .isZero();
     }
   }
 }

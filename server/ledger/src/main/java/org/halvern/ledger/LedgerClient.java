@@ -19,6 +19,7 @@ import org.halvern.ledger.wire.Recollection;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.Testimony;
+import org.halvern.ledger.wire.Turn;
 import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
 import org.halvern.model.Withdrawals;
@@ -280,6 +281,11 @@ public final class LedgerClient implements AutoCloseable {
 
   public Blobs blobs() {
     return new Blobs(ledger);
+  }
+
+  /** Later than that of every act which was acknowledged before this call. */
+  public Turn takeTurn() {
+    return new TurnRoute(ledger, this::seen).take();
   }
 
   /** For ledger nodes alone. */

@@ -18,18 +18,25 @@ import org.halvern.node.http.Json;
 /** Gives out the turns that order an admin's acts. See journal/turns-of-an-admin.md. */
 public record TurnRoute(Ledger ledger, Supplier<Seen> seen) {
   void addTo(HttpServer http) {
-    http.post(HttpServer.TURNS_PATH, Permission.ADMIN, (request, _) -> give(request));
+    http.post(HttpServer.TURNS_PATH, Permission.ADMIN, (request, _) -> send(request, take()));
   }
 
-  private void give(Context request) {
+  Turn take() {
     Cut newest =
         ledger.call(Command.newBuilder().setNewestSnapshot(Nothing.getDefaultInstance())).getCut();
-    send(request, seen.get(), newest.getSequence());
+    return turnOf(seen.get(), newest.getSequence());
   }
 
   /** Answers with the turn of a committed entry, at which that snapshot was the newest. */
   public static void send(Context request, Seen mark, long snapshot) {
-    Turn turn = Turn.newBuilder().setMark(mark).setSnapshot(snapshot).build();
+    send(request, turnOf(mark, snapshot));
+  }
+
+  private static Turn turnOf(Seen mark, long snapshot) {
+    return Turn.newBuilder().setMark(mark).setSnapshot(snapshot).build();
+  }
+
+  private static void send(Context request, Turn turn) {
     String text = Base64.getUrlEncoder().withoutPadding().encodeToString(turn.toByteArray());
     Json.send(request, 200, Map.of("turn", text));
   }

@@ -86,7 +86,8 @@ public final class LedgerNode {
             machine,
             client.admin(),
             witnesses,
-            new LinkedRecords(node, links, client.admin()))
+            new LinkedRecords(node, links, client.admin()),
+            client::takeTurn)
         .addTo(node.http());
     new StopWaitingRoute(node, client.admin(), replica::hasSwitched).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());

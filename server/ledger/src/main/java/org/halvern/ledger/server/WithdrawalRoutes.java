@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.halvern.ledger.wire.Turn;
 import java.util.TreeSet;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
@@ -40,7 +43,8 @@ record WithdrawalRoutes(
     LedgerMachine machine,
     LedgerAdmin admin,
     WitnessQuorum witnesses,
-    LinkedRecords linked) {
+    LinkedRecords linked,
+    Supplier<Turn> turns) {
   private static final String PATH = "/v1/admin/withdrawals";
   private static final List<String> FIELDS = List.of("patients", "erase", "undo");
   private static final int MAX_BODY_BYTES = 32 << 20;
@@ -61,7 +65,10 @@ record WithdrawalRoutes(
     List<String> patients = patientsIn(body.path("patients"));
     byte[] keys = Withdrawals.keysOf(patients);
     RequestKey sent = RequestKey.of(request);
-    var key = new RequestKey(sent.text() + order + Hashing.sha256().hashBytes(keys), sent.turn());
+    // An erasure's turn is checked twice, so one that brings none must get it as it arrives.
+    Optional<Turn> turn =
+        order == Order.ERASE ? Optional.of(sent.turn().orElseGet(turns)) : sent.turn();
+    var key = new RequestKey(sent.text() + order + Hashing.sha256().hashBytes(keys), turn);
     LedgerAdmin once = admin.under(order == Order.UNDO ? key.needingTurn() : key);
 
     Set<ByteString> named = ImmutableSet.copyOf(Lists.transform(patients, NameSearch::keyOf));

@@ -31,6 +31,6 @@ Models that had not written the code left these. None has a test. Those marked *
 
 ## The checks
 
-- The history checker has no late copies of an admin's acts, and excuses an unanswered act for good. It would miss a needless demand for `--lose-withdrawals`.
-- `MedsRecords.ambiguities` would let a needless stop pass, and `CodeSearchTest` takes either note on units.
-- *Seen,* at a load of 100 on 32 cores: `CodeSearchTest.aCountsTokenFindsOnlyTextThatManyPatientsHave` missed a site, and `SecurityTest.aSiteRestartedWithoutTheLedger…` got the refusal of a node that is cut off.
+- The history checker has no late copies of a forced expiry, a rebuild or an act on a site.
+- *Seen:* `retire-site` is silent for a minute before it asks for `--lose-withdrawals`, since that refusal is a 503, which it repeats.
+- *Seen,* at a load of 100 on 32 cores: `CodeSearchTest.aCountsTokenFindsOnlyTextThatManyPatientsHave` missed a site.

@@ -46,7 +46,8 @@ record LedgerWitness(
           if (!Floors.isKnown(standing) && logged.get().getLedgerId() != 0) {
             throw new IOException(
                 "the ledger has restarted or was rebuilt, and so has this site; start all of the"
-                    + " site's replicas, since one may hold writes that the others lack");
+                    + " site's replicas, since one may hold writes that the others lack. Put back"
+                    + " any that has left cluster.yaml meanwhile, empty if its disk is gone");
           }
           return floorOf(standing);
         });

@@ -117,6 +117,30 @@ class GrowingGroupsTest {
     }
   }
 
+  /** It may hold what the others have lost in a rollback. */
+  @Test
+  void removingASilentReplicaEndsNoWaitAfterAFullStop() throws Exception {
+    try (var cluster = new TestCluster(root, List.of("a"), 3, TestCluster.SMALL)) {
+      cluster.at("a-1").write(event("before", 1, "p")).expect(200);
+      cluster.stop("a-1", "a-2", "a-3", LEDGER);
+      var whole = cluster.config.nodes();
+      cluster.remove("a-3");
+
+      cluster.start(LEDGER, "a-1", "a-2");
+
+      eventually(
+          "the site waits for the removed replica",
+          () ->
+              Stream.of("a-1", "a-2")
+                  .map(name -> cluster.at(name).status().toString())
+                  .anyMatch(status -> status.contains("any that has left cluster.yaml")));
+      assertThat(cluster.at(LEDGER).status().toString()).contains("unconfirmed");
+      cluster.configure(whole);
+      cluster.start("a-3");
+      cluster.at("a-1").persistently(node -> node.write(event("after", 1, "p"))).expect(200);
+    }
+  }
+
   private static String ledgerLeader(TestCluster cluster) {
     return found(
         "the ledger has a leader",

@@ -121,7 +121,7 @@ final class TestCluster implements AutoCloseable {
         config.nodes().stream().filter(node -> !List.of(names).contains(node.name())).toList());
   }
 
-  private void configure(List<NodeConfig> nodes) throws IOException {
+  void configure(List<NodeConfig> nodes) throws IOException {
     config = new ClusterConfig(config.id(), false, config.hosts(), nodes);
     directory.writeConfig(config);
     running.values().forEach(node -> node.config().refresh());

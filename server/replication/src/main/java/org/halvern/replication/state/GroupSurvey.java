@@ -90,7 +90,7 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
               .filter(peer -> peer.hasFirstHeard() && reaches(own, peer.getFirstHeard()))
               .map(Standing::getMemberId)
               .collect(Collectors.toSet());
-      if (covered.size() > replies.size()
+      if ((covered.size() > replies.size() && fillEverySeat(covered, own))
           || unbroken.size() >= peers.majority()
           || isQuorum(unbroken, own)) {
         return true;
@@ -99,6 +99,16 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
       }
       Waits.sleep(POLL);
     }
+  }
+
+  /** A node that has only left the configuration may still hold what the others lack. */
+  private static boolean fillEverySeat(List<Standing> heard, Standing view) {
+    Set<String> nodes = heard.stream().map(Standing::getNode).collect(Collectors.toSet());
+    return seatsIn(view).map(MemberIds::node).allMatch(nodes::contains);
+  }
+
+  private static Stream<String> seatsIn(Standing view) {
+    return Stream.concat(view.getMembersList().stream(), view.getOutgoingMembersList().stream());
   }
 
   private static boolean reaches(Standing own, LogEnd end) {
@@ -216,10 +226,7 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
    */
   public List<String> removedElectors(Standing refounder, List<String> nodes) {
     List<String> removed =
-        Stream.concat(
-                refounder.getMembersList().stream(), refounder.getOutgoingMembersList().stream())
-            .filter(id -> !nodes.contains(MemberIds.node(id)))
-            .toList();
+        seatsIn(refounder).filter(id -> !nodes.contains(MemberIds.node(id))).toList();
     Set<String> voters = new HashSet<>(removed);
     answers.stream()
         .filter(answer -> answer.getKind() == Standing.Kind.MEMBER)

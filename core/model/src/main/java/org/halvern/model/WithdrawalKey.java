@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -51,6 +52,20 @@ public final class WithdrawalKey {
   public boolean hasSealed(Withdrawals list) {
     byte[] entries = list.encode();
     return MessageDigest.isEqual(entries, withSeals(entries));
+  }
+
+  /** The entries that were made with this key. */
+  public Withdrawals sealedAmong(Withdrawals list) {
+    byte[] entries = list.encode();
+    byte[] resealed = withSeals(entries);
+    ByteBuffer own = ByteBuffer.allocate(entries.length);
+    for (int at = 0; at < entries.length; at += Withdrawals.ENTRY_BYTES) {
+      int end = at + Withdrawals.ENTRY_BYTES;
+      if (Arrays.equals(entries, at, end, resealed, at, end)) {
+        own.put(entries, at, Withdrawals.ENTRY_BYTES);
+      }
+    }
+    return Withdrawals.decode(own.flip());
   }
 
   private byte[] withSeals(byte[] list) {

@@ -260,6 +260,34 @@ final class WithdrawnPatientsTest extends ThreeSites {
   }
 
   @Test
+  void aBackupWithTheOldKeyKeepsWhatWasWithdrawnUnderTheNewSecret() {
+    act(Order.UNDO, a, b, c);
+    Path backup = ledger.copy();
+    ledger.secret = "the new one";
+    ledger.refound("a", "b", "c");
+    rebuildWithLostSecret(0);
+    act(Order.HIDE, a, b, c);
+
+    ledger.rollBackTo(backup);
+    rebuildWithLostSecret(1);
+
+    assertThat(list().hides("p")).isTrue();
+    ledger.restartFromCheckpoint();
+    assertThat(list().hides("p")).isTrue();
+    act(Order.UNDO, a, b, c);
+    assertThat(list().hides("p")).isFalse();
+  }
+
+  private void rebuildWithLostSecret(int highestEpoch) {
+    ledger.call(
+        Command.newBuilder()
+            .setRebuild(Rebuild.newBuilder().setLostSecret(true).setHighestEpoch(highestEpoch)));
+    // The first site comes again, for the entries that the ledger has sealed anew.
+    exchange(a, b, c, a);
+    Stream.of(a, b, c).forEach(SiteLog::report);
+  }
+
+  @Test
   void aRestoredSiteVouchesForNothing() {
     act(Order.HIDE, a, b);
     b.withdrawals = Withdrawals.NONE;

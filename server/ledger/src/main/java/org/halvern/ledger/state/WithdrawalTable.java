@@ -218,7 +218,7 @@ final class WithdrawalTable {
    * Entries with the ledger's seal are welcome at any time. A site that is refused stays out of
    * snapshots, since its list is not the ledger's.
    */
-  void takeFrom(Site site, ByteString entries, ByteString offeredKey) {
+  void takeFrom(Site site, ByteString entries, ByteString offeredKey, boolean readsBothKeys) {
     Withdrawals news = Withdrawals.decode(entries.asReadOnlyByteBuffer()).beyond(sealed);
     if (site.retired || news.id().digest() == 0) {
       return;
@@ -229,11 +229,23 @@ final class WithdrawalTable {
       store.put(KEY, key);
       // Acts that were never acknowledged may come on top of a full list.
       merge(news, 2 * Withdrawals.MAX_PATIENTS);
+      if (readsBothKeys) {
+        resealFrom(offeredKey, news);
+        resealFrom(unwrapped(sealed, offeredKey), news);
+      }
     } else if (isAsked || isInDoubt()) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           "site %s keeps withdrawals that were not made with the ledger's secret. %s"
               .formatted(site.name, PUT_SECRET_BACK));
+    }
+  }
+
+  /** After a secret was lost, another ledger may have sealed with another key than this one. */
+  private void resealFrom(ByteString otherKey, Withdrawals news) {
+    if (!otherKey.isEmpty() && !otherKey.equals(ByteString.copyFrom(keptKeyOr(otherKey)))) {
+      var other = new WithdrawalKey(otherKey.toByteArray());
+      merge(key().seal(other.open(other.sealedAmong(news))), Integer.MAX_VALUE);
     }
   }
 

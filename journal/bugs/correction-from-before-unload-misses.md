@@ -1,7 +1,9 @@
 # A correction from before an unload got 200 and missed
 
-- **Found by** `IdentityModelTest`, which a model wrote from the manual.
-- **How it showed.** A source was unloaded, and reloaded with a row renumbered. A correction from the older export doubled the row, and a retraction left it.
-- **Cause.** Not traced. The manual says that a source forgets its removed ids when it is unloaded.
-- **Fix.** None yet: it is open.
-- **Test.** `IdentityFindsTest.aCorrectionFromBeforeAnUnloadDoublesNothing`.
+- **Found by** a model that wrote `IdentityModelTest`.
+- **How it showed.** A row got another derived id. A correction from an older export was then stored beside it, and a retraction left it.
+- **Cause.** An unload left no traces of its ids, and took the earlier ones away.
+- **Fix.** A reload leaves them for its patients' unloaded ids that it does not store again, and renews the earlier ones. The unload itself leaves none, since they would outlast its erasure.
+- **Cost.** Until the unload's snapshots expire, each load of that source looks its patients' unloaded ids up; not timed. The first load of an unrelated source with the same patients keeps such traces too.
+- **Still open.** If the erasure comes before the reload, nothing is left of the ids. Refusing all unknown ids of that shape would refuse a feed's own. By reading, a correction that arrives while the reload runs misses too.
+- **Tests.** `IdentityFindsTest`: `aCorrectionFromBeforeAnUnload…`. `ReloadLikeRefreshTest`: `theIdsFromBeforeAnUnload…`, and `theyAreRefusedIfTheErasureCameBeforeTheReload`, which is expected to fail.

@@ -1,7 +1,8 @@
-# A correction under an event file's removed id doubled its row
+# A correction under an old derived id doubled an event file's row
 
-- **Found by** `IdentityModelTest`, which a model wrote from the manual.
-- **How it showed.** A refresh changed a row that had no id of its own. A correction under its former derived id got 200, and both were stored.
-- **Cause.** Not traced. Only data sets' removed ids seem to be remembered.
-- **Fix.** None yet: it is open.
+- **Found by** a model that wrote `IdentityModelTest`.
+- **How it showed.** A refresh changed a row's tag, and so its id. A correction under the old id got 200, and both were stored.
+- **Cause.** Only a data set's load left traces of the ids that it removed.
+- **Fix.** `Traces` also leaves them for an event file's ids that follow from content.
+- **Cost.** A row for each removed one, up to a data set's limit.
 - **Test.** `IdentityFindsTest.aCorrectionOfADerivedIdThatARefreshHasRemovedDoublesNothing`.

@@ -1,7 +1,7 @@
-# A retracted row returned after its event file's source was renamed
+# An event file's retraction was undone after an unload
 
-- **Found by** `IdentityModelTest`, which a model wrote from the manual.
-- **How it showed.** The source was unloaded and loaded under another name. When the retracted row then changed, it was stored with exit 0.
-- **Cause.** Not traced. The same name stops, and so does `--instead-of`, so the retraction seems to stay with the old name.
-- **Fix.** None yet: it is open.
-- **Test.** `IdentityFindsTest.aRetractedRowOfARenamedEventFileStopsItsChangedForm`.
+- **Found by** a model that wrote `IdentityModelTest`.
+- **How it showed.** The file was loaded again under another name, and the retracted row then changed. Or it came back with another id of its own. No load stopped.
+- **Cause.** An event file's load never stored the `Original` again, and its first load looked for no corrections of its own ids.
+- **Fix.** `OutrankedRow` stores it, and the judge asks `UnloadedRows`. It costs a row for each corrected one.
+- **Tests.** `IdentityFindsTest.aRetractedRowOfARenamedEventFileStopsItsChangedForm`, `ReloadLikeRefreshTest.aFilesRetractedRowStopsItsReturnWithAnotherIdAfterAnUnload`.

@@ -1,7 +1,7 @@
-# A retracted birth swallowed a merged record's death
+# A retracted birth swallowed a reloaded death
 
-- **Found by** `IdentityModelTest`, which a model wrote from the manual.
-- **How it showed.** A birth was retracted. The FHIR record then died and was merged away. After an unload, a reload of the same resources had no death, with exit 0.
-- **Cause.** Not traced. The death seems to get the birth's id.
-- **Fix.** None yet: it is open.
+- **Found by** a model that wrote `IdentityModelTest`.
+- **How it showed.** A record's birth was retracted. It died and was merged away. After `unload` and a reload of the same resources, the death was gone.
+- **Cause.** The death had taken the birth's place in its resource, and a reload matched retractions by place.
+- **Fix and cost.** As for [a new coding](new-coding-across-unload-undoes-retraction.md).
 - **Test.** `IdentityFindsTest.aRetractedBirthSparesTheDeathOfAMergedRecordAcrossAnUnload`.

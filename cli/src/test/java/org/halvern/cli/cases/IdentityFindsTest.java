@@ -12,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +34,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("the retracted result")
   void aRetractedResultStaysOutIfItGainsACodingAcrossAnUnload() throws IOException {
     load(Fhir.potassium("o", 1, "p", 41)).succeeded();
     sites.write("a", retraction(sites.only("p", POTASSIUM)));
@@ -45,7 +43,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("the reloaded death")
   void aRetractedBirthSparesTheDeathOfAMergedRecordAcrossAnUnload() throws IOException {
     String survivor = Fhir.patient("q", 1, "");
     String merged = Fhir.patient("p", 2, DEAD + Fhir.mergedInto("q"));
@@ -59,7 +56,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("the one result")
   void aCorrectionOfADerivedIdThatARefreshHasRemovedDoublesNothing() throws IOException {
     String row = "patient,code,time,value,tags\np," + POTASSIUM + ",2024-01-05,41,status=";
     sites.load(sites.file(row + "preliminary"), "--source=lab", "--replace").succeeded();
@@ -70,7 +66,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("the corrected stay's end")
   void aCorrectedStayOfAFileWithIdsEndsOrStopsTheLoad() throws IOException {
     String row = "id,patient,code,time,end\nrow-1,p,ADT:stay,2024-01-05,";
     sites.load(sites.file(row + "open"), "--source=adt", "--replace").succeeded();
@@ -84,7 +79,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("the retracted row")
   void aRetractedRowOfARenamedEventFileStopsItsChangedForm() throws IOException {
     String row = "patient,code,time,value\np," + POTASSIUM + ",2024-01-05,";
     sites.load(sites.file(row + 41), "--source=old", "--replace").succeeded();
@@ -96,7 +90,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("next month's stop")
   void aDealtStopThatWasOverriddenAfterAnUnloadDoesNotComeAgain() throws IOException {
     sites.run("load", "--deal", sites.omop("1,p,41")).succeeded();
     for (String site : Hospitals.SITES) {
@@ -113,7 +106,6 @@ final class IdentityFindsTest {
   }
 
   @Test
-  @KnownBug("the renumbered result")
   void aCorrectionFromBeforeAnUnloadDoublesNothing() throws IOException {
     sites.load(sites.omop("1,p,41")).succeeded();
     Event old = sites.only("p", POTASSIUM);

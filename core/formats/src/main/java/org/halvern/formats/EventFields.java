@@ -178,6 +178,20 @@ public final class EventFields {
     return deriveId(origin.getBytes(UTF_8), patient, code, time, value, unit);
   }
 
+  /** Whether it has the id that it would get if it were sent with none. */
+  public static boolean hasIdOfItsContent(Event event) {
+    return event
+        .id()
+        .equals(
+            deriveId(
+                event.details().contentBytes(),
+                event.patient(),
+                event.code(),
+                event.time(),
+                event.value(),
+                event.unit()));
+  }
+
   /** Returns the event if it is one that {@link #parse} could have made. */
   public static Event check(Event event) {
     checkText(Field.PATIENT, event.patient());

@@ -130,6 +130,30 @@ public final class NewestRows implements AutoCloseable {
     }
   }
 
+  /** Whether compaction cannot have dropped any row that was removed at that stamp. */
+  public boolean hasAllRemovedAt(long stamp) {
+    return stamp > pin.state.horizon();
+  }
+
+  /** As {@link #scan}, for the rows that were removed at a stamp. */
+  public void scanRemovedAt(
+      long stamp, SourceRows of, Marks except, IntPredicate patient, Consumer<Row> action) {
+    var standing = new StandingRows(pin.state);
+    scan(
+        of,
+        source ->
+            row ->
+                patient.test(source.patient(row))
+                    && !except.has(source, row)
+                    && wasRemovedAt(stamp, standing, source, row),
+        action);
+  }
+
+  private static boolean wasRemovedAt(
+      long stamp, StandingRows standing, RowSource source, int row) {
+    return standing.hasKill(source, row, kill -> kill == stamp);
+  }
+
   /** The numbers of some patients of whom a source has live events, up to so many. */
   public RoaringBitmap somePatients(SourceRows of, int most) {
     var standing = new StandingRows(pin.state);
@@ -247,16 +271,25 @@ public final class NewestRows implements AutoCloseable {
     public Optional<Row> find(String id) {
       found = Optional.empty();
       var key = new EventId(id);
-      lookup.forEachWith(key.key, segment -> search(segment, key));
+      lookup.forEachWith(
+          key.key,
+          segment -> search(segment, key, storedIn(segment), row -> note(segment, row, id)));
       for (Layer tail : pin.state.tails()) {
         tail.source().find(key, storedIn(tail.source()), row -> note(tail.source(), row, id));
       }
       return found;
     }
 
+    /** The id's row that was removed at a stamp, unless its patient is erased. */
+    public Optional<Row> findRemovedAt(long stamp, String id) {
+      return findAll(id, (source, row) -> wasRemovedAt(stamp, standing, source, row)).stream()
+          .filter(row -> row.event.deleted() || !patients.isErased(row.source.patient(row.number)))
+          .findFirst();
+    }
+
     /** The id's stored row, and its rows in corrections that still wait. */
     public List<Event> findWithWaiting(String id) {
-      return findAll(id, standing::stands);
+      return findAll(id, standing::stands).stream().map(Row::event).toList();
     }
 
     /**
@@ -273,31 +306,35 @@ public final class NewestRows implements AutoCloseable {
               id,
               (source, row) -> source.revision(row) == 1 && !patients.isErased(source.patient(row)))
           .stream()
+          .map(Row::event)
           .filter(event -> !event.deleted())
           .toList();
     }
 
-    private List<Event> findAll(String id, BiPredicate<RowSource, Integer> wanted) {
-      List<Event> events = new ArrayList<>();
+    private List<Row> findAll(String id, BiPredicate<RowSource, Integer> wanted) {
+      List<Row> rows = new ArrayList<>();
       var key = new EventId(id);
       Consumer<RowSource> search =
           source ->
-              source.find(
+              search(
+                  source,
                   key,
                   row -> row < sizeOf(source) && wanted.test(source, row),
-                  row -> events.add(source.event(row, id, patients)));
+                  row -> rows.add(new Row(source.event(row, id, patients), source, row)));
       lookup.forEachWith(key.key, search::accept);
       pin.state.tails().forEach(tail -> search.accept(tail.source()));
-      return events;
+      return rows;
     }
 
-    private void search(Segment segment, EventId id) {
-      IntConsumer note = row -> note(segment, row, id.text);
-      CopiedIds.Copy copy = copies.computeIfAbsent(segment, copiedIds::acquire);
+    private void search(RowSource source, EventId id, IntPredicate wanted, IntConsumer action) {
+      CopiedIds.Copy copy =
+          source instanceof Segment segment
+              ? copies.computeIfAbsent(segment, copiedIds::acquire)
+              : null;
       if (copy == null) {
-        segment.find(id, storedIn(segment), note);
+        source.find(id, wanted, action);
       } else {
-        copy.find(id, storedIn(segment), note);
+        copy.find(id, wanted, action);
       }
     }
 

@@ -195,6 +195,22 @@ public record Original(
         isWatched);
   }
 
+  public Original ofSource(String name) {
+    return new Original(
+        id,
+        SourceNames.correctionsOf(name),
+        table,
+        patient,
+        code,
+        aliases,
+        content,
+        record,
+        hasLeft,
+        mark,
+        fields,
+        isWatched);
+  }
+
   public Original asLeft(boolean staysWatched) {
     return new Original(
         id,

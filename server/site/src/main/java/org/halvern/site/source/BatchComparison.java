@@ -3,6 +3,7 @@ package org.halvern.site.source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.FormerValue;
@@ -48,6 +49,7 @@ final class BatchComparison {
       NewestRows.Marks retold,
       NewestRows.Marks claimed,
       ChangedEvents changed,
+      UnloadedRows unloaded,
       StoredCorrections corrections,
       boolean mayHaveGaps,
       CorrectionJudge judge,
@@ -59,7 +61,8 @@ final class BatchComparison {
         PatientTable patients,
         @Nullable LegacyRows legacy) {
       var ids = new StoredIds(request.name());
-      var corrections = new StoredCorrections(request, stored);
+      var unloaded = new UnloadedRows(request, stored);
+      var corrections = new StoredCorrections(request, stored, unloaded);
       return new Shared(
           request,
           request.isFreshIn(stored),
@@ -71,6 +74,7 @@ final class BatchComparison {
           stored.new Marks(),
           stored.new Marks(),
           new ChangedEvents(),
+          unloaded,
           corrections,
           request.followsRemoval(),
           new CorrectionJudge(request, stored, corrections),
@@ -96,6 +100,7 @@ final class BatchComparison {
   private final Shared shared;
   private final LoadRequest request;
   private final DataSetEvents dataSet;
+  private final boolean mayHaveUnloadedIds;
   private String lastId = "";
   private String lastPatient = "";
 
@@ -104,6 +109,12 @@ final class BatchComparison {
     this.request = shared.request;
     this.finder = finder;
     dataSet = new DataSetEvents(shared, this);
+    Set<String> unloaded = shared.unloaded.lastUnloads().keySet();
+    // Only a data set's ids depend on its source.
+    mayHaveUnloadedIds =
+        request.isDataSet()
+            ? unloaded.contains(request.name())
+            : request.replaces() && !unloaded.isEmpty();
   }
 
   /**
@@ -145,7 +156,9 @@ final class BatchComparison {
   private void takeOfFile(Event sent) {
     findings.events++;
     shared.judge.noteInFile(sent.id());
-    SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
+    if (!returnsToItsExtract(sent)) {
+      SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
+    }
     // A file may revise millions of its own rows, and each still tells of its patient and code.
     if (sent.revision() > 1 && (sent.deleted() || CorrectedIds.mayBeOfDataSet(sent.id()))) {
       finder
@@ -155,6 +168,14 @@ final class BatchComparison {
           .ifPresent(old -> noteCorrected(old, sent));
     }
     compare(request.name().isEmpty() ? sent : asStored(sent, sent.id()));
+  }
+
+  /** An extract's row is no correction, whatever its revision. */
+  private boolean returnsToItsExtract(Event sent) {
+    return request.replaces()
+        && sent.revision() > 1
+        && StoredIds.isOfFirstRelease(sent.id())
+        && finder.find(SupersededId.rowIdOf(sent.id())).filter(this::isOwn).isPresent();
   }
 
   private void noteCorrected(Event old, Event sent) {
@@ -209,7 +230,10 @@ final class BatchComparison {
       shared.overtaken.add(found.get());
       shared.claimed.add(found.get());
       add(event);
-      keepFormerValues(found.get().event(), event);
+      // Earlier releases read nearly every row otherwise, and their corrections are carried over.
+      if (request.followsKeptRowsOf(Differences.tableOf(found.get().event()))) {
+        keepFormerValues(found.get().event(), event);
+      }
       if (!found.get().event().code().equals(event.code())) {
         shared.judge.noteNew(event, isOnlyKept);
       }
@@ -218,12 +242,8 @@ final class BatchComparison {
     }
   }
 
-  /** Earlier releases read nearly every row otherwise, and their corrections are carried over. */
   private void keepFormerValues(Event old, Event now) {
-    if (request.isDataSet()
-        && Original.isDue(old)
-        && !now.deleted()
-        && request.followsKeptRowsOf(Differences.tableOf(old))) {
+    if (request.isDataSet() && Original.isDue(old) && !now.deleted()) {
       for (String id : FormerValues.rowIdsFor(old, now)) {
         findings.changesIds = true;
         finder
@@ -242,6 +262,16 @@ final class BatchComparison {
       add(request.holdsRows() ? asCorrection(event) : event);
     }
     shared.judge.noteNew(event, isOnlyKept);
+    if (mayHaveUnloadedIds) {
+      shared.unloaded.find(finder, event.id()).ifPresent(old -> noteReloaded(old, event));
+    }
+  }
+
+  private void noteReloaded(Row old, Event now) {
+    shared.claimed.add(old);
+    if (!old.event().equals(now)) {
+      keepFormerValues(old.event(), now);
+    }
   }
 
   private void compareByRevision(Event event, Event stored) {
@@ -264,6 +294,9 @@ final class BatchComparison {
           new BatchOutcome.Conflict(event.id(), stored.revision()).message());
     } else if (event.revision() < stored.revision()) {
       findings.outranked += event.deleted() && request.isDataSet() ? 0 : 1;
+      if (request.replaces() && !request.isDataSet()) {
+        new OutrankedRow(request, shared.corrections, event, stored).check(finder);
+      }
     } else if (!event.sameContent(stored)) {
       // Found now, the conflict leaves none of the load's patients linked to the site.
       throw new Refusal(

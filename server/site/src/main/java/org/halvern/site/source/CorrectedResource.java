@@ -36,7 +36,8 @@ final class CorrectedResource {
 
   private static final String VISIT_KINDS = "ADT:";
 
-  record Slot(int ordinal, Event correction, @Nullable Original original) {
+  record Slot(
+      int ordinal, Event correction, @Nullable Original original, boolean isOriginalStored) {
     /** What its row was, or else what it says itself. */
     Optional<Original> known() {
       return original != null || correction.deleted()
@@ -92,10 +93,18 @@ final class CorrectedResource {
       for (Event found : corrections.findInPlace(finder, StoredIds.ofResource(resource, ordinal))) {
         slots.add(
             new Slot(
-                ordinal, found, StoredCorrections.storedOriginal(finder, found.id()).orElse(null)));
+                ordinal,
+                found,
+                corrections.lastOriginal(finder, found.id()).orElse(null),
+                StoredCorrections.storedOriginal(finder, found.id()).isPresent()));
       }
     }
     return slots;
+  }
+
+  /** Whether the site knows what each of the corrected events was. */
+  boolean knowsAll() {
+    return slots.stream().allMatch(slot -> slot.original != null);
   }
 
   /** For the corrections of events that other resources now give. */
@@ -125,7 +134,7 @@ final class CorrectedResource {
    */
   void passOverStrangersOfUnloaded(LoadRequest request, NewestRows.Finder finder, boolean isNew) {
     for (Slot slot : List.copyOf(slots)) {
-      if (slot.original != null && !slot.original.hasLeft()) {
+      if (slot.isOriginalStored && slot.original != null && !slot.original.hasLeft()) {
         continue;
       }
       String id = slot.correction.id();
@@ -145,7 +154,9 @@ final class CorrectedResource {
                       + " save it beside the correction, and retract it if it is the same")
                   .formatted(request.site(), id, Differences.tableOf(events.getFirst())));
         }
-      } else if (known == null && !slot.correction.isErased()) {
+      } else if ((known == null || (isNew && hasLostItsPlace(slot, known)))
+          && !slot.correction.isErased()) {
+        slots.set(slots.indexOf(slot), new Slot(slot.ordinal, slot.correction, known, false));
         request.stop(
             ("at site %s, the event %s was retracted before its source was unloaded and erased,"
                     + " and this export has a %s of that id. If it is the same server, give --yes to"
@@ -153,6 +164,13 @@ final class CorrectedResource {
                 .formatted(request.site(), id, Differences.tableOf(events.getFirst())));
       }
     }
+  }
+
+  /** Of such a retraction only the row is left, and none of its resource's others. */
+  private boolean hasLostItsPlace(Slot slot, Original row) {
+    return slot.code() == null
+        && (slot.ordinal >= events.size()
+            || !Original.hadCode(events.get(slot.ordinal), row.code()));
   }
 
   private boolean isStranger(LoadRequest request, Original known) {
@@ -221,7 +239,7 @@ final class CorrectedResource {
    * @param isNew whether the source lacks the resource; if it has it, the user has answered
    */
   void passOverUnknown(LoadRequest request, String emptied, boolean isNew) {
-    boolean hadAny = slots.removeIf(slot -> slot.original == null && slot.correction.deleted());
+    boolean hadAny = slots.removeIf(slot -> !slot.isOriginalStored && slot.correction.deleted());
     if (hadAny && isNew) {
       request.stop(
           ("at site %s, the earlier source %s had a retracted event of a %s with the id of one in"

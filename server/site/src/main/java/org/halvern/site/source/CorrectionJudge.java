@@ -24,13 +24,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Codes;
-import org.halvern.formats.source.ControlRow;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
-import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Event;
@@ -79,6 +77,9 @@ final class CorrectionJudge {
 
   /** The ids of those whose source is not known: release 0.2 corrected them, or it has gone. */
   private final Set<String> ofAnySource = new HashSet<>();
+
+  /** The ids of those whose source was unloaded, and has not had them since. */
+  private final Set<String> unloaded = new HashSet<>();
 
   /** The rows that earlier releases corrected, of which they kept no {@link Original}. */
   private final List<LeftRow> old = new ArrayList<>();
@@ -184,16 +185,12 @@ final class CorrectionJudge {
   }
 
   private boolean mayFollowEventFiles() {
-    return (request.holdsRows() && !request.isDataSet()) || !request.order().insteadOf().isEmpty();
+    return ((request.holdsRows() || request.mayReloadUnloaded()) && !request.isDataSet())
+        || !request.order().insteadOf().isEmpty();
   }
 
-  /** An extract's own rows may have any revision, and are no corrections. */
   private void considerOwnId(Event revised, NewestRows.Finder finder) {
-    String source = revised.details().source();
-    if (ControlRow.in(revised).isEmpty()
-        && (source.isEmpty()
-            || SourceNames.isOfUnnamedFile(source)
-            || !SourceNames.shown(source).equals(source))) {
+    if (OutrankedRow.isCorrection(revised)) {
       consider(revised, finder);
     }
   }
@@ -238,9 +235,13 @@ final class CorrectionJudge {
             && !Sources.hasUnkeptRows(request.source()));
   }
 
-  /** Before release 0.5, only the leaving of a table's row or of a part of a stay was noted. */
+  /**
+   * Before release 0.5, only the leaving of a table's row or of a part of a stay was noted. Nor is
+   * that of a row which may have been another source's until an unload.
+   */
   private boolean mayHaveLeftBefore(Original row) {
     return row.hasLeft()
+        || (unloaded.contains(row.id()) && request.holdsRows() && !newTables.contains(row.table()))
         || (row.fields().isEmpty()
             && request.holdsRows()
             && (!request.isDataSet() || (isOfResources() && !Suspects.isCodeOfStay(row.code()))));
@@ -251,17 +252,25 @@ final class CorrectionJudge {
     String id = correction.id();
     boolean isOwnId = !CorrectedIds.mayBeOfDataSet(id);
     if (isOwnId || StoredIds.isOfFirstRelease(id)) {
-      return finder
-          .findFirstRevision(id)
-          .filter(Original::isOfExtract)
-          .or(() -> Optional.of(correction).filter(_ -> isOwnId && !correction.deleted()))
-          .map(row -> Original.of(id, row));
+      return corrections
+          .unloadedOriginal(finder, id)
+          .filter(row -> request.isOwn(row) || request.mayReloadUnloaded())
+          .map(this::asReloaded)
+          .or(
+              () ->
+                  finder
+                      .findFirstRevision(id)
+                      .filter(Original::isOfExtract)
+                      .or(
+                          () ->
+                              Optional.of(correction).filter(_ -> isOwnId && !correction.deleted()))
+                      .map(row -> Original.of(id, row)));
     } else if (!request.isDataSet()) {
       return Optional.empty();
     }
-    Optional<Original> unloaded = beforeUnload(id, finder);
-    if (unloaded.isPresent() || !(isOfResources() || id.length() == RowIds.CONTENT_CHARS)) {
-      return unloaded;
+    Optional<Original> known = beforeUnload(id, finder);
+    if (known.isPresent() || !(isOfResources() || id.length() == RowIds.CONTENT_CHARS)) {
+      return known;
     }
     // Not only a retraction hides its row: a correction may change the patient and the code.
     if (request.mayReloadUnloaded()
@@ -281,15 +290,28 @@ final class CorrectionJudge {
     if (request.mayRefreshOlderRelease()) {
       return Optional.empty(); // Its rows may be spelled otherwise now.
     }
-    Optional<Event> row =
-        finder.findFirstRevision(id).filter(Original::isDue).filter(request::isOfEmptiedSource);
-    row.ifPresent(_ -> ofAnySource.add(id));
+    return corrections
+        .unloadedOriginal(finder, id)
+        .or(
+            () ->
+                finder
+                    .findFirstRevision(id)
+                    .filter(Original::isDue)
+                    .filter(request::isOfEmptiedSource)
+                    .map(first -> Original.of(id, first)))
+        .map(this::asReloaded);
+  }
+
+  /** Only a load of its own source and table shows for sure that an unloaded row has left. */
+  private Original asReloaded(Original row) {
+    unloaded.add(row.id());
+    if (!request.isOwn(row) || (request.isDataSet() && !request.replaces(row.table()))) {
+      ofAnySource.add(row.id());
+    }
     // Another FHIR server may have the same patient's stays.
-    return row.map(
-        first ->
-            isOfResources() && Suspects.isCodeOfStay(Original.codeOf(first))
-                ? Original.of(id, first)
-                : Original.of(id, request.asOwn(first)));
+    return isOfResources() && Suspects.isCodeOfStay(row.code())
+        ? row
+        : row.ofSource(request.name());
   }
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */
@@ -386,9 +408,15 @@ final class CorrectionJudge {
     retractedBefore.put(id, retraction.id());
   }
 
-  /** Under an earlier source's name it may be another server's, so the patient must match too. */
+  /**
+   * After an unload, or under another name, it may be another server's, so the patient must match
+   * too.
+   */
   void noteResource(String resource, Event first, boolean isUnderOwnName) {
-    resources.add(isUnderOwnName ? resource : resource + " " + Original.patientOf(first));
+    resources.add(resource + " " + Original.patientOf(first));
+    if (isUnderOwnName && request.holdsRows()) {
+      resources.add(resource);
+    }
   }
 
   private boolean hasResourceOf(Original row) {
@@ -484,7 +512,8 @@ final class CorrectionJudge {
       corrections.noteLeft(
           one.original, !ofNewEvents.hasAnyOf(keysWatched(one.original, one.keysOfDate)));
     }
-    if (!one.original.hasLeft() && !ofAnySource.contains(one.row.id())) {
+    boolean isReloaded = unloaded.contains(one.row.id()) && !request.holdsRows();
+    if (!one.original.hasLeft() && (isReloaded || !ofAnySource.contains(one.row.id()))) {
       Optional<Event> correction = corrections.find(finder, one.row.id());
       correction.ifPresent(this::stopIfLeftByMerge);
       correction.ifPresent(event -> stopIfLeftByItsResource(event, one.original));

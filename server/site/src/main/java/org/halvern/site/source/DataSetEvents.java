@@ -166,6 +166,7 @@ final class DataSetEvents {
             .map(Row::event)
             .toList();
     List<Event> live = stored.stream().filter(row -> !row.deleted()).toList();
+    List<Event> last = stored.isEmpty() ? lastEventsOfResource(sent.getFirst()) : live;
     for (StoredIds naming : corrections.namings()) {
       String resource = naming.of(sent.getFirst().id()).resource();
       shared
@@ -173,7 +174,8 @@ final class DataSetEvents {
           .noteResource(resource, sent.getFirst(), naming.equals(corrections.namings().getFirst()));
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       matcher.passOverMoved(moved.taken());
-      matcher.passOverErasedOfOthers(request, live).forEach(corrections::noteMet);
+      List<Event> uncorrected = matcher.knowsAll() ? last : live;
+      matcher.passOverErasedOfOthers(request, uncorrected).forEach(corrections::noteMet);
       Optional<String> rival = corrections.rival(naming);
       if (rival.isPresent()) {
         matcher.requireNoTwin(request, rival.get(), stored.isEmpty());
@@ -194,19 +196,21 @@ final class DataSetEvents {
           matcher.passOver(live);
         }
       }
+      if (stored.isEmpty() && !uncorrected.isEmpty()) {
+        matcher.passOver(uncorrected);
+      }
       for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
         if (wasNeverStored(naming.of(sent.get(ordinal).id()))) {
           matcher.noteNeverStored(ordinal);
         }
       }
       matcher.requireNoLostDeath(request);
-      matcher.passOverOtherDeath(request, live);
+      matcher.passOverOtherDeath(request, uncorrected);
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
     // A person outlives the retraction of all that was said of them.
     boolean isDisowned =
-        live.isEmpty()
-            && request.holdsRows()
+        last.isEmpty()
             && !request.replacesEarlierRelease()
             && !Differences.tableOf(sent.getFirst()).equals("Patient")
             && !corrected.isEmpty()
@@ -214,7 +218,7 @@ final class DataSetEvents {
                 .allMatch(one -> takesFromItsPatient(one, sent.getFirst()));
     boolean isVisitRetracted =
         isDisowned
-            && corrected.values().stream().allMatch(Event::deleted)
+            && corrected.values().stream().allMatch(this::retractsRowThatNeverLeft)
             && corrected.containsKey(0)
             && Differences.tableOf(sent.getFirst()).equals("Encounter");
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
@@ -222,7 +226,8 @@ final class DataSetEvents {
       if (isDisowned
           && !corrected.containsKey(ordinal)
           && moved.correctionOf(event).isEmpty()
-          && resources.isOfNewCode(event, shared.ids().of(event.id()))) {
+          && corrections.namingsButRivals().stream()
+              .allMatch(naming -> resources.isOfNewCode(event, naming.of(event.id())))) {
         Event retraction = corrected.values().iterator().next();
         // What another Encounter gave before is not this one's alone.
         if (isVisitRetracted && MovedJoints.formerIdsOf(event).isEmpty()) {
@@ -238,11 +243,31 @@ final class DataSetEvents {
     }
   }
 
+  /** For a resource that the source lacks: those from before an unload, or under another name. */
+  private List<Event> lastEventsOfResource(Event sent) {
+    return corrections.namingsButRivals().stream()
+        .filter(_ -> !request.replacesEarlierRelease())
+        .map(naming -> resources.lastEventsOf(naming.of(sent.id()).resource()))
+        .filter(events -> !events.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** While a resource is away, the site may forget which other events it had. */
+  private boolean retractsRowThatNeverLeft(Event correction) {
+    return correction.deleted()
+        && corrections
+            .lastOriginal(batch.finder, correction.id())
+            .filter(Original::hasLeft)
+            .isEmpty();
+  }
+
   /** Whether it retracts its event, or gives it to another patient than the source did and does. */
   private boolean takesFromItsPatient(Event correction, Event sent) {
+    Optional<Original> original = corrections.lastOriginal(batch.finder, correction.id());
     return correction.deleted()
-        ? !correction.isErased()
-        : StoredCorrections.storedOriginal(batch.finder, correction.id())
+        ? !correction.isErased() && original.isPresent()
+        : original
             .filter(row -> !row.isOf(correction.patient()))
             .filter(_ -> !correction.patient().equals(request.patient(sent.patient())))
             .isPresent();

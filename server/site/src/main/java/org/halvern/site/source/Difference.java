@@ -23,7 +23,6 @@ import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.ControlRow;
-import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadReport;
@@ -139,7 +138,7 @@ public final class Difference implements Closeable {
         removeWhatGoes(shared);
         var traces = new Traces(shared, this::add);
         traces.dropIfTooMany(findings.events, row -> remove(row, shared));
-        findings.changesIds |= traces.leaveFor(gone, findings.unloadedIds);
+        findings.changesIds |= traces.leaveFor(gone, findings);
         shared.merged().follow(stored);
         visits.followWithMovedCorrections();
         leftRows = shared.judge().judge(findings.replaced, this::isRenumbered, this::add);
@@ -374,7 +373,7 @@ public final class Difference implements Closeable {
         storedBytes.getAsLong() + visitBytes + findings.heapBytes() + request.stops().heapBytes());
   }
 
-  /** Passes on the source's rows that the load has neither kept nor overtaken. */
+  /** Passes on the source's rows that the load has neither kept nor overtaken, but no traces. */
   private void scanRest(
       BatchComparison.Shared shared, SourceRows rows, IntPredicate patient, Consumer<Row> action) {
     shared
@@ -384,7 +383,7 @@ public final class Difference implements Closeable {
             shared.kept(),
             patient,
             row -> {
-              if (request.owns(row.event())) {
+              if (request.owns(row.event()) && !Traces.isOne(row.event())) {
                 action.accept(row);
               }
             });
@@ -393,8 +392,7 @@ public final class Difference implements Closeable {
   private Predicate<Details> inTables() {
     Set<String> tables = Set.copyOf(request.order().tables());
     return request.coversEveryTable()
-        ? details ->
-            !(request.isDataSet() && (SupersededId.isIn(details) || FormerValue.isIn(details)))
+        ? _ -> true
         : details -> tables.contains(Differences.tableOf(details));
   }
 

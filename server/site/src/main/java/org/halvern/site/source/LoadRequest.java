@@ -190,6 +190,10 @@ public final class LoadRequest {
     return Sources.holdsRows(source());
   }
 
+  boolean holdsRows(String other) {
+    return Sources.holdsRows(sources.getOrDefault(other, Source.getDefaultInstance()));
+  }
+
   /** Whether any source of the site has ever lost rows. */
   boolean followsRemoval() {
     return sources.values().stream().anyMatch(source -> source.getRemovedAt() > 0);

@@ -69,7 +69,7 @@ final class MergedCorrections {
         || staysWithItsRecord(correction)) {
       return;
     }
-    Optional<Original> known = StoredCorrections.storedOriginal(finder, correction.id());
+    Optional<Original> known = corrections.lastOriginal(finder, correction.id());
     Original original =
         known.orElseGet(() -> Original.of(correction.id(), request.asOwn(correction)));
     if (request.isOwn(original)

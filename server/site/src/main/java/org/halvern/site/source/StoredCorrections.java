@@ -36,6 +36,7 @@ import org.halvern.storage.NewestRows.Row;
  */
 public final class StoredCorrections {
   private final LoadRequest request;
+  private final UnloadedRows unloaded;
   private final CorrectedIds keys;
   private final Set<String> waiting = new HashSet<>();
 
@@ -57,8 +58,9 @@ public final class StoredCorrections {
   /** The corrections that get their next revision, by id. */
   private final Map<String, Edit> revised = new ConcurrentHashMap<>();
 
-  StoredCorrections(LoadRequest request, NewestRows stored) {
+  StoredCorrections(LoadRequest request, NewestRows stored, UnloadedRows unloaded) {
     this.request = request;
+    this.unloaded = unloaded;
     keys = request.name().isEmpty() ? CorrectedIds.NONE : keysIn(stored, waiting::add);
     if (!keys.isEmpty() && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       stored.scanCorrections(
@@ -109,6 +111,11 @@ public final class StoredCorrections {
     return namings.stream()
         .filter(naming -> !presumedNames.containsKey(naming) && !rivals.containsKey(naming))
         .toList();
+  }
+
+  /** Those under which the load's FHIR resources may have been stored. */
+  List<StoredIds> namingsButRivals() {
+    return namings.stream().filter(naming -> !rivals.containsKey(naming)).toList();
   }
 
   List<StoredIds> namings() {
@@ -162,6 +169,15 @@ public final class StoredCorrections {
     return finder.find(Original.rowIdOf(id)).map(Row::event).flatMap(Original::in);
   }
 
+  Optional<Original> unloadedOriginal(NewestRows.Finder finder, String id) {
+    return unloaded.originalOf(finder, id);
+  }
+
+  /** As it is stored, or was until an unload. */
+  Optional<Original> lastOriginal(NewestRows.Finder finder, String id) {
+    return storedOriginal(finder, id).or(() -> unloadedOriginal(finder, id));
+  }
+
   /** As the load will leave it, so far. */
   Optional<Original> originalOf(NewestRows.Finder finder, String id) {
     return Optional.ofNullable(originals.get(id)).or(() -> storedOriginal(finder, id));
@@ -180,15 +196,19 @@ public final class StoredCorrections {
   Original noteMet(NewestRows.Finder finder, Event correction, Event event) {
     String id = correction.id();
     noteMet(id);
-    Original stored = storedOriginal(finder, id).orElse(null);
-    if (stored != null && !stored.hasLeft()) {
-      Original current = stored.ofRecord(Records.of(event));
-      if (!current.equals(stored)) {
+    Optional<Original> stored = storedOriginal(finder, id);
+    Original last =
+        stored
+            .or(() -> unloadedOriginal(finder, id).map(old -> old.ofSource(request.name())))
+            .orElse(null);
+    if (last != null && !last.hasLeft()) {
+      Original current = last.ofRecord(Records.of(event));
+      if (stored.filter(current::equals).isEmpty()) {
         originals.putIfAbsent(id, current);
       }
       return current;
     }
-    Original original = Original.of(id, event).withFields(stored == null ? "" : stored.fields());
+    Original original = Original.of(id, event).withFields(last == null ? "" : last.fields());
     // Several events may stand for one of release 0.1, whose id says what it was.
     if (RowIds.ofFirstRelease(id).isEmpty() || id.length() <= RowIds.CONTENT_CHARS) {
       // Of several events that fall with one correction, the first is the one that it was.

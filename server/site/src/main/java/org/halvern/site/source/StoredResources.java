@@ -3,6 +3,7 @@ package org.halvern.site.source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
@@ -47,6 +48,32 @@ final class StoredResources {
         .flatMap(used -> Optional.ofNullable(used.row).stream())
         .filter(batch::isOwn)
         .toList();
+  }
+
+  /** The uncorrected events that a resource has in any source, or had until an unload. */
+  List<Event> lastEventsOf(String resource) {
+    List<Event> events = new ArrayList<>();
+    for (int ordinal = 0; lastRow(StoredIds.ofResource(resource, ordinal)).isPresent(); ordinal++) {
+      Stream.iterate(StoredIds.ofResource(resource, ordinal), id -> id + StoredIds.DISPLACED)
+          .map(this::lastRow)
+          .takeWhile(Optional::isPresent)
+          .flatMap(Optional::stream)
+          .filter(Original::isDue)
+          .forEach(events::add);
+    }
+    return events;
+  }
+
+  /** That of the id, or else its trace. */
+  private Optional<Event> lastRow(String id) {
+    String trace = SupersededId.rowIdOf(id);
+    return batch
+        .finder
+        .find(id)
+        .or(() -> batch.finder.find(trace))
+        .or(() -> shared.unloaded().find(batch.finder, id))
+        .or(() -> shared.unloaded().find(batch.finder, trace))
+        .map(Row::event);
   }
 
   /**
@@ -182,13 +209,12 @@ final class StoredResources {
                     batch.isOwn(row) && !row.event().deleted() ? Original.codeOf(row.event()) : "",
                     row,
                     List.of()))
-        .or(
-            () ->
-                batch
-                    .findOwnId(SupersededId.rowIdOf(id))
-                    .map(
-                        trace -> new Used(id, SupersededId.codeIn(trace.event()), null, List.of())))
+        .or(() -> batch.findOwnId(SupersededId.rowIdOf(id)).map(trace -> traced(id, trace)))
         .or(() -> findUnloaded(id));
+  }
+
+  private static Used traced(String id, Row trace) {
+    return new Used(id, SupersededId.codeIn(trace.event()), null, List.of());
   }
 
   /** An unload leaves no traces, but its rows stay until their snapshots have expired. */
@@ -197,7 +223,10 @@ final class StoredResources {
         request.source().getEmptiedAt() == 0 ? List.of() : batch.finder.findFirstRevisions(id);
     List<String> codes = forms.stream().map(Original::codeOf).distinct().toList();
     return forms.isEmpty()
-        ? Optional.empty()
+        ? shared
+            .unloaded()
+            .find(batch.finder, SupersededId.rowIdOf(id))
+            .map(trace -> traced(id, trace))
         : Optional.of(
             new Used(id, codes.size() == 1 ? codes.getFirst() : SupersededId.NO_CODE, null, forms));
   }

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.FormerValue;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Event;
 
 /**
@@ -18,6 +19,7 @@ import org.halvern.model.Event;
  */
 public final class FormerValues {
   private static final String PATIENT = "PATIENT";
+  private static final String VERSION = "VERSION";
   private static final String WHOLE = "";
 
   private FormerValues() {}
@@ -28,7 +30,7 @@ public final class FormerValues {
     return lost.isEmpty()
         ? List.of()
         : Stream.concat(
-                Stream.of(rowIdOfWhole(old)),
+                Stream.concat(Stream.of(rowIdOfWhole(old)), rowIdOfVersion(old).stream()),
                 lost.entrySet().stream().map(field -> rowIdOf(old, field)))
             .toList();
   }
@@ -40,7 +42,10 @@ public final class FormerValues {
    * @param isStored whether the site has a row with an id
    */
   public static Optional<String> objectionTo(Event sent, Event now, Predicate<String> isStored) {
-    if (sent.deleted() || isStored.test(rowIdOfWhole(sent))) {
+    boolean isFresh =
+        rowIdOfVersion(sent).equals(rowIdOfVersion(now))
+            && rowIdOfVersion(now).filter(isStored.negate()).isPresent();
+    if (sent.deleted() || isFresh || isStored.test(rowIdOfWhole(sent))) {
       return Optional.empty();
     }
     return onlyIn(sent, now).entrySet().stream()
@@ -76,6 +81,14 @@ public final class FormerValues {
 
   private static String rowIdOf(Event event, Map.Entry<String, String> field) {
     return FormerValue.rowIdOf(event.id(), field.getKey(), field.getValue());
+  }
+
+  /** It says that an export with this version of the event's resource may be outdated. */
+  private static Optional<String> rowIdOfVersion(Event event) {
+    Map<String, String> tags = event.details().tags();
+    return Optional.ofNullable(tags.get(ResourceVersion.NUMBER_TAG))
+        .or(() -> Optional.ofNullable(tags.get(ResourceVersion.TIME_TAG)))
+        .map(version -> FormerValue.rowIdOf(event.id(), VERSION, version));
   }
 
   private static String rowIdOfWhole(Event event) {

@@ -44,23 +44,23 @@ public final class AcceptLossCommand extends LedgerCommand {
       return ExitCode.DONE;
     }
     err().println("Warning: " + WHAT_RETURNS);
-    if (!now.path("reported").asBoolean()) {
-      out()
-          .printf("The loss is accepted. Site %s gets a new version once it has a leader.%n", site);
-      return ExitCode.DONE;
-    }
-    if (!now.has("lostVersion")) {
-      out()
-          .printf(
-              "Site %s serves what its backup held. The ledger cannot tell whether it had more; send any later writes again.%n",
-              site);
-      return ExitCode.DONE;
-    }
-    out()
-        .printf(
-            "Site %s is at version %d, with what its backup held. Version %d and the others since"
-                + " the backup answer incomplete; send their writes again.%n",
-            site, now.path("version").asLong(), now.path("lostVersion").asLong());
+    out().println(outcome(site, now));
     return ExitCode.DONE;
+  }
+
+  static String outcome(String site, JsonNode now) {
+    String lost =
+        now.has("lostVersion")
+            ? "Version %d and the others since the backup answer incomplete; send their writes again."
+                .formatted(now.path("lostVersion").asLong())
+            : "The ledger cannot tell whether it had more; send any later writes again.";
+    if (!now.path("reported").asBoolean()) {
+      return "The loss is accepted. Site %s gets a new version once it has a leader. %s"
+          .formatted(site, lost);
+    }
+    return now.has("lostVersion")
+        ? "Site %s is at version %d, with what its backup held. %s"
+            .formatted(site, now.path("version").asLong(), lost)
+        : "Site %s serves what its backup held. %s".formatted(site, lost);
   }
 }

@@ -31,6 +31,7 @@ Models that had not written the code left these. None has a test. Those marked *
 
 ## The checks
 
+- *Seen:* an emptied ledger's audit numbers jump at `ledger-forgot`, which neither the manual nor the judge expects. The judge also takes any `ledger-restarted` on trust.
 - The history checker has no late copies of a forced expiry, a rebuild or an act on a site.
 - *Seen:* `retire-site` is silent for a minute before it asks for `--lose-withdrawals`, since that refusal is a 503, which it repeats.
 - *Seen,* at a load of 100 on 32 cores: `CodeSearchTest.aCountsTokenFindsOnlyTextThatManyPatientsHave` missed a site.

@@ -22,7 +22,7 @@ The first proposal was a check at the site, which has a load's merges and the li
 
 **A change of `--ids` is a link too.** A merge for each patient would fill the heap. A flag for the site would link patients whom the source never had. The site keeps one bit for each patient that it had, and the ledger finds their names in its directory.
 
-**Some links are unsure:** a change of ids, a merge that `--yes` let pass, and one that a restore has lost. A withdrawal crosses them, but an undo that names the other end shows it. Otherwise a stranger could never be shown again.
+**Some links are unsure:** a change of ids, a merge that `--yes` let pass, one under former ids, one of a retired site, and one that a restore has lost. A withdrawal crosses them, but an undo that names the other end, or a record surely merged with it, shows it. Otherwise a stranger could never be shown again.
 
 **The two cannot miss each other.** A withdrawal hides first, and then asks for merges, those of staged loads too. A load is staged first, and then compares again.
 

@@ -432,6 +432,108 @@ final class WithdrawnMergesTest {
     }
   }
 
+  @Test
+  void aMergeUnderFormerIdsHidesNoStrangerForGood() throws IOException {
+    load(twoRecords(), "--ids", "network").succeeded();
+    run("load", "--site", "b", "--source", source, twoRecords());
+    load(mergedRecords(), "--ids", "network").succeeded();
+    load(mergedRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+    run("withdraw", id("old"));
+
+    run("withdraw", "--undo", id("new"));
+    assertThat(members()).as("the stranger at b").containsExactly("new");
+    run("withdraw", "--undo", "local:a:" + id("new"));
+    assertThat(members()).containsExactly("new", "new");
+  }
+
+  @Test
+  void aMergeIsSureAgainOnceItsIdsAreBack() throws IOException {
+    for (String ids : List.of("network", "local", "network")) {
+      load(mergedRecords(), "--replace", "--ids", ids, "--yes").succeeded();
+    }
+    run("withdraw", id("old"));
+    run("withdraw", "--undo", id("new"));
+    assertThat(members()).isEmpty();
+  }
+
+  @Test
+  void aRetiredSitesMergeHidesNobodyForGood(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(mergedRecords()).succeeded();
+      sites.run("load", "--site", "b", twoRecords()).succeeded();
+      sites.retire("a");
+      sites.run("withdraw", id("new")).succeeded();
+      sites.run("withdraw", "--undo", id("old")).succeeded();
+      Run query = sites.run("query", "--members", "\"LOINC:2823-3\"").succeeded();
+      assertThat(membersIn(query)).containsExactly("old");
+    }
+  }
+
+  @Test
+  void anErasureFollowsNoChangeOfIdsThatWasTakenBack() throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    String before = snapshot();
+    load(twoRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+    String between = snapshot();
+    load(twoRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+
+    run("withdraw", "--erase", id("new"), "local:a:" + id("old"));
+    run("withdraw", "--undo", "local:a:" + id("new"));
+
+    assertThat(members("--snapshot", before)).containsExactly("new");
+    assertThat(stored("--snapshot", between)).isEmpty();
+  }
+
+  @Test
+  void anErasureReachesADeletedRecordThatWasMergedUnderFormerIds() throws IOException {
+    load(twoRecords(), "--ids", "network").succeeded();
+    String before = snapshot();
+    load(mergedRecords()).succeeded();
+    Path rest = export(patient("new"), result("r1", "new"), result("r2", "new"));
+    load(rest, "--replace", "--ids", "local", "--yes").succeeded();
+
+    run("withdraw", "--erase", "local:a:" + id("new"));
+
+    assertThat(stored("--snapshot", before)).isEmpty();
+  }
+
+  @Test
+  void anErasureTakesTheFormerNameFromTheLedger() throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    load(twoRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+
+    run("withdraw", "--erase", id("new"));
+
+    assertThat(run("withdraw", "local:a:" + id("new")).out()).contains("1 unknown pseudonym");
+    assertThat(members()).containsExactly("old");
+  }
+
+  @Test
+  @KnownBug("under the present name")
+  void aWithdrawalReachesAChangeOfIdsThatTheLedgerHadForgotten(@TempDir Path own)
+      throws IOException, InterruptedException {
+    try (var sites = new Hospitals(own, List.of("a", "b", "c"))) {
+      for (String site : List.of("b", "c")) {
+        sites.run("load", "--site", site, export(patient("third"))).succeeded();
+      }
+      sites.load(twoRecords()).succeeded();
+      sites.load(twoRecords(), "--replace", "--ids", "local").succeeded();
+      var down = sites.cluster().stop("a");
+      sites.cluster().rebuildLedger();
+      sites.run("withdraw", id("new")).succeeded();
+      sites.cluster().start(down);
+      sites.run("status", "--wait", "30").succeeded();
+
+      Deadline end = Deadline.after(Duration.ofSeconds(3));
+      List<String> shown;
+      do {
+        Thread.sleep(100);
+        shown = membersIn(sites.run("query", "--members", "\"LOINC:2823-3\"").succeeded());
+      } while (shown.contains("new") && !end.passed());
+      assertThat(shown).as("under the present name").containsExactly("old");
+    }
+  }
+
   private String id(String record) {
     return source + "-" + record;
   }

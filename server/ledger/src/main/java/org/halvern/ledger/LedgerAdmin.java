@@ -202,8 +202,10 @@ public final class LedgerAdmin {
     ChangeWithdrawals.Builder change =
         records.setOrder(order.name()).setBallot(ballot.getBallot()).setEpoch(ballot.getEpoch());
     Command.Builder command = Command.newBuilder().setChangeWithdrawals(change);
-    if (order == Withdrawals.Order.ERASE) {
-      // An erasure beats any ballot, so its turn must still hold when it takes effect.
+    if (order != Withdrawals.Order.UNDO) {
+      // The turn must still hold: an erasure beats any ballot, and a withdrawal would lose unseen
+      // to
+      // the undo of a linked record.
       command.setIntent(intentOf(change.getKeys().toByteArray(), order));
     }
     act(act, command);

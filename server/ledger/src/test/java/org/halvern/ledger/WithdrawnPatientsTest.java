@@ -2,6 +2,7 @@ package org.halvern.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.ledger.Refusals.assertRefused;
 import static org.halvern.model.Refusal.Kind.CONFLICT;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
@@ -374,8 +375,9 @@ final class WithdrawnPatientsTest extends ThreeSites {
         "admin", ChangeWithdrawals.newBuilder().setLinked(key), Order.HIDE, ballot());
     change(Order.HIDE, own);
 
-    ledger.admin.changeWithdrawals(
-        "admin", ChangeWithdrawals.newBuilder().setLinked(key), Order.UNDO, ballot());
+    ChangeWithdrawals.Builder undo = ChangeWithdrawals.newBuilder().setLinked(key);
+    assertThatThrownBy(() -> ledger.admin.changeWithdrawals("admin", undo, Order.UNDO, ballot()))
+        .hasMessageContaining("withdrawn meanwhile");
 
     assertThat(list().hides("p")).isTrue();
   }

@@ -134,11 +134,17 @@ final class LinkedRecords {
     Withdrawals list = others.isEmpty() ? Withdrawals.NONE : listOf(admin.withdrawals());
     Predicate<MergedPair> isOfOthers =
         pair -> !named.contains(pair.getRecord()) && !named.contains(pair.getSurvivor());
+    Set<ByteString> surelyNamed =
+        new RecordGraph(Iterables.filter(links.pairs(), pair -> !pair.getUnsure()))
+            .recordsOf(named);
+    Predicate<MergedPair> isDenied =
+        pair ->
+            pair.getUnsure()
+                && (surelyNamed.contains(pair.getRecord())
+                    || surelyNamed.contains(pair.getSurvivor()));
     Set<ByteString> held =
         Sets.union(
-            new RecordGraph(
-                    Iterables.filter(
-                        links.pairs(), pair -> !pair.getUnsure() || isOfOthers.test(pair)))
+            new RecordGraph(Iterables.filter(links.pairs(), isDenied.negate()::test))
                 .recordsOf(
                     where(others, list, entry -> entry.withdrewByItself() && !entry.isErased())),
             new RecordGraph(Iterables.filter(links.pairs(), isOfOthers::test))

@@ -59,7 +59,7 @@ record SiteLinks(
         .forEach(site -> bySite.computeIfAbsent(site, _ -> machine.linksOf(site).links()));
 
     List<MergedPair> pairs = new ArrayList<>();
-    bySite.values().forEach(links -> pairs.addAll(links.getPairsList()));
+    bySite.forEach((site, links) -> pairs.addAll(mergesOf(site, links)));
     machine.knownSites().forEach(site -> pairs.addAll(machine.mergesLostBy(site)));
     Set<ByteString> searched = new HashSet<>();
     while (true) {
@@ -74,6 +74,15 @@ record SiteLinks(
               pairs.addAll(
                   search.renamings(site, BitSet.valueOf(links.getRenamed().toByteArray()))));
     }
+  }
+
+  /** No load can part the records that a retired site has merged by mistake. */
+  private List<MergedPair> mergesOf(String site, MergedPairs links) {
+    return machine.isRetired(site)
+        ? links.getPairsList().stream()
+            .map(pair -> pair.toBuilder().setUnsure(true).build())
+            .toList()
+        : links.getPairsList();
   }
 
   /** Returns whether the copy now has all that the site had when this was called. */

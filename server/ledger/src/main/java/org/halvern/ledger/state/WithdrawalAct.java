@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.ledger.wire.ChangeWithdrawals;
+import org.halvern.model.Refusal;
 import org.halvern.model.Withdrawals;
 import org.halvern.model.Withdrawals.Entry;
 import org.halvern.model.Withdrawals.Order;
@@ -28,6 +29,13 @@ record WithdrawalAct(ChangeWithdrawals change, Withdrawals list) {
             Withdrawals.carried(change.getHeld().asReadOnlyByteBuffer(), change.getBallot()));
     if (list.erasedAmong(named) > 0) {
       throw Withdrawals.cannotUndo(list.erasedAmong(named));
+    }
+    // The undo was planned while these had no withdrawal of their own.
+    if (!among(change.getLinked(), Entry::withdrewByItself).isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "a linked record was withdrawn meanwhile, so nothing was changed. If you still want this"
+              + " undo, make a new request");
     }
     return named.merge(
         Withdrawals.of(

@@ -1,6 +1,9 @@
 package org.halvern.site.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -75,9 +78,21 @@ public final class ChangedIds {
       change.setIdChange(
           IdChange.newBuilder()
               .setSource(request.name())
-              .setPatients(ByteString.copyFrom(store.patientsEverIn(stored).toByteArray()))
+              .setPatients(ByteString.copyFrom(renamedIn(stored).toByteArray()))
               .addAllFormerSources(withFormerNames(sure).toList()));
     }
+  }
+
+  /** A source that changes back has had some patients under the names that they now get. */
+  private BitSet renamedIn(Set<String> sources) {
+    var local = new LocalIds(request.site());
+    return store.patientsEverIn(sources).stream()
+        .filter(
+            number -> {
+              var name = new String(store.patients().utf8Of(number), UTF_8);
+              return !request.patient(local.idOf(name)).equals(name);
+            })
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   private Stream<String> withFormerNames(List<String> sources) {

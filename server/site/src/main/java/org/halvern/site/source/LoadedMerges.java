@@ -3,6 +3,7 @@ package org.halvern.site.source;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,6 +55,9 @@ public final class LoadedMerges {
   /** By digest, the names of such records that the load has events of, and no Patient. */
   private final Map<String, String> ofErased = new TreeMap<>();
 
+  /** The merges of the sources whose {@code --ids} the load changes. */
+  private final Set<Merge> underFormerIds;
+
   private final Set<Merge> parted = new HashSet<>();
   private final List<Merge> takenOver = new ArrayList<>();
   private final List<Merge> made = new ArrayList<>();
@@ -72,6 +76,7 @@ public final class LoadedMerges {
     this.shownBesideHidden = shownBesideHidden;
     boolean canMerge = request.order().kind() == LoadOrder.Kind.RESOURCES;
     stored = Multimaps.index(canMerge ? known : Set.of(), Merge::getRecord);
+    underFormerIds = known.stream().filter(this::changesIdsOf).collect(Collectors.toSet());
     unspoken = new HashSet<>(stored.keySet());
     intoErased = Set.copyOf(Multimaps.filterValues(stored, this::isIntoErased).keySet());
     LastRecords.in(request.order().successors()).forEach(this::note);
@@ -94,7 +99,11 @@ public final class LoadedMerges {
         .filter(old -> isOwn(old) && !old.getSurvivor().equals(merge.getSurvivor()))
         .forEach(parted::add);
     Optional<Merge> same =
-        earlier.stream().filter(old -> isOwn(old) && isSame(old, merge)).findAny();
+        earlier.stream()
+            .filter(old -> isOwn(old) && isSame(old, merge))
+            // A source that changes back makes its merges anew, so that they are sure again.
+            .filter(old -> !old.getOverruled() || !underFormerIds.contains(old))
+            .findAny();
     if (same.isPresent() && !same.get().getSource().equals(request.name())) {
       parted.add(same.get());
       takenOver.add(
@@ -126,6 +135,15 @@ public final class LoadedMerges {
     return source.equals(request.name())
         || source.equals(request.order().insteadOf())
         || !Sources.holdsRows(request.sources().getOrDefault(source, Source.getDefaultInstance()));
+  }
+
+  /** A new source may be an unloaded one under another name. */
+  private boolean changesIdsOf(Merge merge) {
+    String source = merge.getSource();
+    return request.hadOtherIds(source)
+        && (source.equals(request.name())
+            || source.equals(request.order().insteadOf())
+            || (!request.holdsRows() && isOwn(merge)));
   }
 
   /** A load has no key for a record that was erased, and other keys under other {@code --ids}. */
@@ -221,6 +239,10 @@ public final class LoadedMerges {
   /** Once all of the load's events have been watched. */
   public void describeIn(SourceChange.Builder change) {
     change.addAllParted(parted).addAllMerges(takenOver);
+    // The former names may be those of two strangers at another site.
+    Sets.difference(underFormerIds, parted).stream()
+        .filter(merge -> !merge.getOverruled())
+        .forEach(merge -> change.addParted(merge).addMerges(merge.toBuilder().setOverruled(true)));
     for (Merge merge : made) {
       boolean isOverruled =
           isUnsettled(merge.getRecordKey()) || isUnsettled(merge.getSurvivorKey());

@@ -11,9 +11,11 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.source.SourceNames;
@@ -57,16 +59,13 @@ public final class KeptMerges {
    * patients.
    */
   public List<MergedAway> intoErased(String site, PatientTable table, Withdrawals list) {
-    ListMultimap<ByteString, Merge> byRecord =
-        Multimaps.index(intoErased(list), Merge::getRecordKey);
+    SetMultimap<ByteString, Merge> byRecord =
+        LinkedHashMultimap.create(
+            leadingTo(key -> list.entryOf(key.asReadOnlyByteBuffer()).isErased(), all));
     SetMultimap<List<String>, Integer> found = LinkedHashMultimap.create();
-    forEachNamed(
-        IntStream.range(0, byRecord.isEmpty() ? 0 : table.nextNumber()),
-        table,
-        (name, number) ->
-            byRecord.get(keyOf(name)).forEach(merge -> found.put(sourcesOf(merge), number)));
     for (IdChange change : Sets.filter(idChanges, sure -> sure.getFormerSourcesCount() > 0)) {
       List<String> sources = storedNamesOf(change.getFormerSourcesList().stream());
+      Set<ByteString> formerNames = new HashSet<>();
       forEachNamed(
           BitSet.valueOf(change.getPatients().toByteArray()).stream(),
           table,
@@ -75,9 +74,20 @@ public final class KeptMerges {
             if (list.erases(renamed)
                 || (!byRecord.isEmpty() && byRecord.containsKey(keyOf(renamed)))) {
               found.put(sources, number);
+              formerNames.add(keyOf(name));
             }
           });
+      byRecord.putAll(
+          leadingTo(
+              formerNames::contains,
+              Sets.filter(
+                  all, merge -> change.getFormerSourcesList().contains(merge.getSource()))));
     }
+    forEachNamed(
+        IntStream.range(0, byRecord.isEmpty() ? 0 : table.nextNumber()),
+        table,
+        (name, number) ->
+            byRecord.get(keyOf(name)).forEach(merge -> found.put(sourcesOf(merge), number)));
     return found.keySet().stream()
         .map(
             sources ->
@@ -103,17 +113,16 @@ public final class KeptMerges {
     return ByteString.copyFrom(Withdrawals.keysOf(List.of(name)));
   }
 
-  /** A record that its server has deleted still names the survivor of that time. */
-  private Iterable<Merge> intoErased(Withdrawals list) {
+  /** By record. One that its server has deleted still names the survivor of that time. */
+  private static ListMultimap<ByteString, Merge> leadingTo(
+      Predicate<ByteString> isWanted, Set<Merge> merges) {
     ListMultimap<ByteString, Merge> bySurvivor =
         Multimaps.index(
-            Sets.filter(all, merge -> !merge.getSurvivorKey().isEmpty()), Merge::getSurvivorKey);
-    return Traverser.<Merge>forGraph(merge -> bySurvivor.get(merge.getRecordKey()))
-        .breadthFirst(
-            bySurvivor.values().stream()
-                .filter(
-                    merge -> list.entryOf(merge.getSurvivorKey().asReadOnlyByteBuffer()).isErased())
-                .toList());
+            Sets.filter(merges, merge -> !merge.getSurvivorKey().isEmpty()), Merge::getSurvivorKey);
+    return Multimaps.index(
+        Traverser.<Merge>forGraph(merge -> bySurvivor.get(merge.getRecordKey()))
+            .breadthFirst(Multimaps.filterKeys(bySurvivor, isWanted::test).values()),
+        Merge::getRecordKey);
   }
 
   private static List<String> sourcesOf(Merge merge) {
@@ -130,8 +139,16 @@ public final class KeptMerges {
 
   synchronized void noteAdopted(SourceChange change) {
     if (change.hasIdChange()) {
-      idChanges =
-          ImmutableSet.<IdChange>builder().addAll(idChanges).add(change.getIdChange()).build();
+      IdChange latest = change.getIdChange();
+      // A change that is taken back may have joined strangers, so no erasure follows it any more.
+      Stream<IdChange> earlier =
+          idChanges.stream()
+              .map(
+                  old ->
+                      latest.getFormerSourcesList().contains(old.getSource())
+                          ? old.toBuilder().clearFormerSources().build()
+                          : old);
+      idChanges = Stream.concat(earlier, Stream.of(latest)).collect(ImmutableSet.toImmutableSet());
     }
     if (change.getMergesCount() + change.getPartedCount() > 0) {
       all =

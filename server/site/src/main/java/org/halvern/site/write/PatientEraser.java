@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.model.Ranges;
+import org.halvern.model.Texts;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
 import org.halvern.site.proto.Command;
@@ -15,6 +16,7 @@ import org.halvern.site.proto.WithdrawalsState;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.halvern.storage.PatientTable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Has the leader erase the patients who asked for that, and again whenever they come back. Their
@@ -76,12 +78,31 @@ public final class PatientEraser {
                     .setErasedInList(list.id().erased())
                     .setThrough(through)));
     if (eraser.isQuiet()) {
-      eraser.logErasure(patients, through, 0);
+      eraser.logErasure(withFormerNames(patients, mergedAway, contents, list), through, 0);
       // A load may have brought such a patient meanwhile, or the position may have expired.
       if (toErase(table, list).isEmpty()) {
         log.apply(Command.newBuilder().setScrubbedThrough(through));
       }
     }
+  }
+
+  /** A name under other {@code --ids} spells the pseudonym out, so it goes with its last event. */
+  private RoaringBitmap withFormerNames(
+      List<Integer> patients, List<MergedAway> purged, Contents contents, Withdrawals list) {
+    var numbers = new RoaringBitmap();
+    for (MergedAway some : purged) {
+      for (int number : some.getPatientsList()) {
+        var name = new String(contents.store().patients().utf8Of(number), UTF_8);
+        if (list.erases(Texts.underOtherIds(name, keeper.site()))) {
+          numbers.add(number);
+        }
+      }
+    }
+    if (!numbers.isEmpty()) {
+      numbers.andNot(contents.store().patientsWithEvents(-1));
+    }
+    patients.forEach(numbers::add);
+    return numbers;
   }
 
   private static List<Integer> toErase(PatientTable table, Withdrawals list) {

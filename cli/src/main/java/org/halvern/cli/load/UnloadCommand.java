@@ -9,12 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.HeldLoad;
 import org.halvern.client.SiteSource;
+import org.halvern.client.SiteSource.State;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.model.Refusal;
 import picocli.CommandLine.Command;
@@ -67,19 +69,22 @@ public final class UnloadCommand extends HalvernCommand {
 
   private void unloadShares(HalvernClient client) throws IOException {
     List<String> sites = cluster.config().sites().stream().sorted().toList();
-    List<SiteSource> shares =
-        List.copyOf(
-            Maps.filterValues(
-                    Deals.statesAt(client, sites, source), state -> state.generation() > 0)
-                .keySet());
+    Map<SiteSource, State> states = Deals.statesAt(client, sites, source);
+    // Sources are named after their format, so a site's own data may have a dealt one's name.
+    Predicate<State> isDealt =
+        state -> sites.size() == 1 ? state.generation() > 0 : state.isShare();
+    List<SiteSource> shares = List.copyOf(Maps.filterValues(states, isDealt::test).keySet());
     if (shares.isEmpty()) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, "no site has a source \"" + source + "\"");
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "no site has a dealt source \"%s\". For a site's own, give --site".formatted(source));
     }
     Map<SiteSource, HeldLoad> held = new ConcurrentHashMap<>();
     Map<SiteSource, LoadReport> saved = new HashMap<>();
     try {
       JointSave.atEach(
           shares, JointSave.CALLS_AT_ONCE, _ -> {}, share -> held.put(share, share.holdUnload()));
+      states.forEach(UnloadCommand::requireUnchanged);
       Deals.pledge(held.values());
       held.forEach((share, load) -> saved.put(share, load.adopt()));
     } catch (Refusal refusal) {
@@ -90,6 +95,19 @@ public final class UnloadCommand extends HalvernCommand {
       LoadReport report = requireNonNull(saved.get(share));
       finish(
           share, new SiteSource.Unloaded(report.version(), report.removed(), report.comparison()));
+    }
+    states.forEach(
+        (own, state) -> {
+          if (state.holdsRows() && !isDealt.test(state)) {
+            out().printf("Site %s keeps its own source of that name.%n", own.site());
+          }
+        });
+  }
+
+  /** A load in between may have given a share to a site that had none. */
+  private static void requireUnchanged(SiteSource atSite, State before) {
+    if (atSite.state().generation() != before.generation()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "the source was loaded or unloaded meanwhile");
     }
   }
 

@@ -78,6 +78,39 @@ final class WholeDealTest {
   }
 
   @Test
+  void anUnloadSparesASitesOwnSourceOfThatName() throws IOException {
+    sites.add("c");
+    sites.run("load", "--site", "c", sites.omop("1,own,500")).succeeded();
+
+    Run unload = sites.run("unload", "--deal", "--source", "omop").succeeded();
+
+    assertThat(sites.with(POTASSIUM)).containsExactly("own 500.0");
+    assertThat(unload.out()).contains("Site c keeps its own source");
+  }
+
+  @Test
+  void anUnloadOfASourceThatWasNeverDealtIsRefused() throws IOException {
+    sites.load("--source", "own", sites.omop("1,own,500")).succeeded();
+
+    assertThat(sites.run("unload", "--deal", "--source", "own").expect(2).err()).contains("--site");
+    assertThat(count(NEW)).isEqualTo(1);
+  }
+
+  @Test
+  void anUnloadLeavesNoShareThatWasDealtMeanwhile() throws IOException {
+    sites.add("c");
+    Path again = extract(0);
+    between.beforeAny(
+        "DELETE /v1/sources/omop",
+        () -> sites.run("load", "--deal", "--replace", "--yes", again).succeeded());
+
+    Run unload = sites.run("unload", "--deal", "--source", "omop");
+
+    assertThat(count(ANY)).isEqualTo(PATIENTS);
+    assertThat(unload.expect(2).err()).contains("meanwhile");
+  }
+
+  @Test
   void aDealThatLacksAPledgeHoldsNoFeedUpAndEndsByItself() throws Exception {
     Request last = dieBeforeLastPledge();
 
@@ -199,11 +232,15 @@ final class WholeDealTest {
   }
 
   private Run deal(String mode, int first) throws IOException {
+    return sites.run("load", "--deal", mode, extract(first));
+  }
+
+  private Path extract(int first) throws IOException {
     List<String> rows =
         IntStream.range(first, first + PATIENTS)
             .mapToObj(key -> "%d,p%d,%d".formatted(key, key % 100, key))
             .toList();
-    return sites.run("load", "--deal", mode, sites.omop(rows));
+    return sites.omop(rows);
   }
 
   private static Event fed(String patient) {

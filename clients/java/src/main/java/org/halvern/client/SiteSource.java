@@ -35,6 +35,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
    * @param holdsRows whether it was loaded, and not unloaded since
    * @param change the {@link KeptRows#change} of its last load, or 0
    * @param unkeptTables those whose events come from no kept rows, if it has such a change
+   * @param isShare whether its last load was dealt over several sites
    * @param dealtTo the sites that its last load was dealt to, if that came after release 0.4
    * @param network all sites of the newest snapshot; empty from release 0.4
    */
@@ -45,6 +46,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
       boolean holdsRows,
       long change,
       List<String> unkeptTables,
+      boolean isShare,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> dealtTo,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> network) {}
 

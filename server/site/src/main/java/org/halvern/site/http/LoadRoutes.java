@@ -181,7 +181,10 @@ final class LoadRoutes {
       Snapshot newest =
           Deadline.after(LEDGER_TIMEOUT)
               .await(snapshots.peek(LEDGER_TIMEOUT), "the ledger does not answer");
-      state.put("dealtTo", source.getDealtToList()).put("network", newest.sites().keySet());
+      state
+          .put("isShare", source.getIsShare())
+          .put("dealtTo", source.getDealtToList())
+          .put("network", newest.sites().keySet());
     }
     Json.send(request, 200, state.buildOrThrow());
   }

@@ -240,6 +240,20 @@ def a_retired_site_is_back_though_the_ledger_lost_nothing(story: Story, planted:
     story.ask_without_b(EPOCH, EPOCH, [], 0)
 
 
+@plants(Planted, "audited", faults_known=True)
+def the_trail_blames_a_gap_on_a_restart_that_was_a_pause(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1, kind="pause" if planted else "kill")
+    story.history.add(AuditTrail(20, [(1, "query", "0.0"), (1000, "ledger-restarted", "")]))
+
+
+@plants(Planted, "incomplete-tight", faults_known=True)
+def one_dead_replica_keeps_a_site_unconfirmed_whose_others_ran_on(story: Story, planted: bool) -> None:
+    story.fault("down", ["b-1"], 60)
+    story.fault("down", GROUPS["ledger"] + ([] if planted else ["b-2"]), 1)
+    story.now += 15
+    _ask_with_no_bound(story)
+
+
 def _demand_consent(story: Story) -> None:
     story.history.add(Command(["accept-loss", "--site", "b"], story.now, story.now + 1, 2, "give --lose-withdrawals"))
 

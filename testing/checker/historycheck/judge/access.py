@@ -7,6 +7,7 @@ from math import inf
 
 from ..history import Act, Answer, AuditTrail, Export, Finding, History, TokenUse
 from .eras import may_be_forgotten
+from .outages import Outages
 
 
 def check_revocations(history: History) -> Iterator[Finding]:
@@ -26,6 +27,14 @@ def check_audit_trail(history: History) -> Iterator[Finding]:
             yield Finding(
                 "audited", trail.time, "the numbers of the trail have repeats, or gaps that it does not explain"
             )
+        # The record does not show how the cluster was started.
+        began = min((number for number, act, _ in trail.entries if act == "query"), default=inf)
+        if (
+            max(restarts, default=0) > began
+            and history.header.faults_known
+            and not Outages(history).ledger_may_have_restarted(trail.time)
+        ):
+            yield Finding("audited", trail.time, "its numbers jump at a restart, though the ledger ran on")
         hidden = 0
         for time, what in _lacking(history, trail):
             if not may_be_forgotten(history, time, trail.time):

@@ -67,7 +67,7 @@ class ConsentJudge:
 
     def _may_be_overtaken(self, act: Consent) -> bool:
         return any(
-            each.order != act.order and each.start < act.end and act.start < each.end
+            (each.order == "undo") != (act.order == "undo") and each.start < act.end and act.start < each.end
             for each in self._history.all(Consent)
             if not set(each.patients).isdisjoint(act.patients)
         )

@@ -77,6 +77,9 @@ class Outages:
         faults = (fault for fault in self.touching(nodes, start, end) if not _KEEPS_PROCESSES.search(fault.kind))
         return {node for fault in faults for node in fault.nodes if node in nodes}
 
+    def ledger_may_have_restarted(self, end: float) -> bool:
+        return bool(self._ledger_breaks(end))
+
     def _ledger_breaks(self, end: float) -> list[Fault]:
         """The faults during which a ledger node restarted, with too few others in reach to vouch for it."""
         nodes = self.groups["ledger"]

@@ -351,6 +351,32 @@ final class KeptRowsTest {
   }
 
   @Test
+  void earlierNumbersObjectToTheReadingOfADeltasText() throws IOException {
+    aDeltaNeedsTheMarkAfterALoadWith();
+  }
+
+  @Test
+  void soDoesAMarkThatWasStatedEarlier() throws IOException {
+    aDeltaNeedsTheMarkAfterALoadWith("--decimal", "comma");
+  }
+
+  private void aDeltaNeedsTheMarkAfterALoadWith(Object... options) throws IOException {
+    load(writtenResult("1,p1,7,2024-01-05,\"12.000,5\","), options).succeeded();
+    Path delta = writtenResult("2,p2,7,2024-01-05,,>10.000");
+
+    assertThat(load(delta, "--add").err()).contains("--decimal");
+    load(delta, "--add", "--decimal", "comma").succeeded();
+    load(writtenResult("3,p3,7,2024-01-05,4,"), "--add").succeeded();
+    assertThat(sites.with("OMOP:7")).contains("p2 10000.0");
+  }
+
+  private Path writtenResult(String row) throws IOException {
+    String header =
+        "measurement_id,person_id,measurement_concept_id,measurement_date,value_as_number,value_source_value\n";
+    return sites.folder("concept.csv", CONCEPTS, "measurement.csv", header + row + "\n");
+  }
+
+  @Test
   void aRowThatIsSpelledOtherwiseIsARepeat() throws IOException {
     load(sites.omop("1,p1,7.5")).succeeded();
     Path again =

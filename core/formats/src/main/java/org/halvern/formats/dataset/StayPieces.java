@@ -28,7 +28,9 @@ final class StayPieces {
       if (known.date() != end.date()) {
         return known.date() < end.date();
       }
-      if (other.visit.start.isBefore(visit.start)) {
+      // One that lies within the other, as a doctor's claim does, tells nothing new.
+      boolean takesOver = visit.start.date() == known.date() || known.isBefore(end);
+      if (takesOver && other.visit.start.isBefore(visit.start)) {
         return !end.isBefore(known);
       }
       // On that very day the patient may have moved on to the other's ward.

@@ -22,12 +22,14 @@ public final class TextMarks {
   // Among the kept notes.
   private static final String SETTLED = "decimal mark of texts";
   private static final String SEEN = "texts with the decimal mark ";
+  private static final String SHOWN = "cells or options with the decimal mark ";
   private static final String TWO_READINGS = "texts with two readings";
 
   private static final Pattern NUMBER = Pattern.compile(TextResults.NUMBER);
 
-  /** A form's answer that boxes 1 and 2 were ticked looks like a number. */
-  private static final Pattern MAY_BE_LIST = Pattern.compile("[1-9]\\d?,[1-9]\\d?");
+  /** A form's answer that boxes 1 and 2 were ticked looks like a number, and so do two codes. */
+  private static final Pattern MAY_BE_LIST =
+      Pattern.compile("(?!0,|[1-9]\\d{0,2},\\d{3}$)\\d+,\\d+");
 
   /** Beside a number in one of these, the text gives none. */
   private static final List<String> TYPED_COLUMNS = List.of("value_as_number", "numeric_value");
@@ -40,6 +42,9 @@ public final class TextMarks {
 
   /** Those of numeric cells. A spreadsheet respells them and not the texts, so they only object. */
   private final Set<DecimalMark> ofCells = ConcurrentHashMap.newKeySet();
+
+  /** Those of the source's cells and options, which object for a load whose cells show none. */
+  private final Set<DecimalMark> shown = ConcurrentHashMap.newKeySet();
 
   private volatile boolean hasTwoReadings;
   private volatile boolean hasCommaOrList;
@@ -60,6 +65,7 @@ public final class TextMarks {
   }
 
   void note(Row row, List<String> columns) {
+    noteStated(row.notation());
     for (String column : columns) {
       if (TYPED_COLUMNS.contains(column) && row.numbers().showMark()) {
         String number = row.literal(column);
@@ -90,7 +96,17 @@ public final class TextMarks {
 
   /** Of a text that is known to be an amount or a range. */
   public void noteNumbers(String text, Notation notation) {
-    noteNumbers(text, notation, /* isRead= */ true);
+    noteStated(notation);
+    if (noteNumbers(text, notation, /* isRead= */ true)) {
+      presumed.add(DecimalMark.POINT);
+    }
+  }
+
+  private void noteStated(Notation notation) {
+    DecimalMark stated = notation.decimalMark();
+    if (stated != null && !shown.contains(stated)) {
+      shown.add(stated);
+    }
   }
 
   private static boolean isMarkedAmount(String text) {
@@ -146,10 +162,17 @@ public final class TextMarks {
       if (!intake.kept().isAfresh() && earlier.containsKey(SEEN + mark)) {
         seen.add(mark);
       }
+      if (ofCells.contains(mark)
+          || (!intake.kept().isAfresh() && earlier.containsKey(SHOWN + mark))) {
+        shown.add(mark);
+      }
     }
-    boolean isInDoubt =
-        Sets.union(seen.isEmpty() ? presumed : seen, ofCells).size() > 1
-            || (hasCommaOrList && !seen.contains(DecimalMark.COMMA));
+    Set<DecimalMark> objecting = ofCells.isEmpty() && hasTwoReadings ? shown : ofCells;
+    Set<DecimalMark> marks = Sets.union(seen.isEmpty() ? presumed : seen, objecting);
+    boolean readsByComma =
+        seen.contains(DecimalMark.COMMA)
+            || (seen.isEmpty() && presumed.equals(Set.of(DecimalMark.COMMA)));
+    boolean isInDoubt = marks.size() > 1 || (hasCommaOrList && !readsByComma);
     if (isInDoubt
         && (hasTwoReadings
             || (settled == null && seen.isEmpty() && earlier.containsKey(TWO_READINGS)))) {
@@ -173,6 +196,7 @@ public final class TextMarks {
     notes.compute(TWO_READINGS, (_, _) -> hasTwoReadings ? "yes" : null);
     for (DecimalMark mark : DecimalMark.values()) {
       notes.compute(SEEN + mark, (_, _) -> seen.contains(mark) ? "yes" : null);
+      notes.compute(SHOWN + mark, (_, _) -> shown.contains(mark) ? "yes" : null);
     }
   }
 }

@@ -68,6 +68,30 @@ class WrittenResultsTest {
   }
 
   @Test
+  void norDoesAListOfLongerCodes() throws IOException {
+    for (String list : List.of("99213,99214", "120,80", "01,02")) {
+      assertThat(load(",,,>1.030", ",,\"" + list + "\",").intake.declared().stops())
+          .singleElement()
+          .asString()
+          .contains("--decimal");
+    }
+  }
+
+  @Test
+  void besideSemicolonsSuchAnAnswerChangesNothing() throws IOException {
+    OmopFolder folder =
+        new OmopFolder(path)
+            .with(
+                "observation",
+                HEADER.replace(',', ';'),
+                "7;5;2020-01-01;;;;1,250",
+                "7;5;2020-01-01;;;;1,3")
+            .load();
+    assertThat(folder.intake.declared().stops()).isEmpty();
+    assertThat(values(folder)).containsExactlyInAnyOrder("1.25", "1.3");
+  }
+
+  @Test
   void theOtherTextsSettleADecimalMarkOrStopTheLoad() throws IOException {
     String twoReadings = ",,,\"1,250 mg/dL\"";
     assertThat(values(load(twoReadings, ",,,\"1,3 mg/dL\"")))

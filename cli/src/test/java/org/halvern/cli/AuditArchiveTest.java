@@ -104,6 +104,21 @@ class AuditArchiveTest {
     save(forgotten, oldest);
     assertThat(CLUSTER.run("archive-audit", folder).expect(ExitCode.FAILED).out())
         .contains("UNKNOWN TO THE LEDGER: " + forgotten);
+    Files.delete(forgotten);
+
+    // A run was killed before it told the ledger of its file, and the next moves more entries.
+    try (InputStream in =
+        CLUSTER.client().downloadFromLedger("/v1/admin/audit/oldest?before=2999-01-01")) {
+      String name = "audit-%015d-%015d.jsonl.gz".formatted(restart + 1, restart + 2);
+      save(folder.resolve(name), in.readAllBytes());
+    }
+    Path other = folder.resolve("audit-%015d-%1$015d.jsonl.gz".formatted(restart + 1));
+    save(other, oldest);
+    CLUSTER.client().query(QueryRequest.of("\"A\""));
+    CLUSTER.run("archive-audit", "--before=2999-01-01", folder).succeeded();
+    assertThat(other).as("a file with other entries").exists();
+    Files.delete(other);
+    CLUSTER.run("archive-audit", folder).succeeded();
   }
 
   private static void save(Path file, byte[] text) throws IOException {

@@ -41,6 +41,25 @@ class SignInOnTwoGatewaysTest {
   }
 
   @Test
+  void signingOutEndsATabWhoseOwnGatewayIsDown() throws Exception {
+    try (var issuer = new TestIssuer();
+        var browser = new Browser(downloads)) {
+      trust(issuer);
+      logIn(browser, "gateway-1");
+      String first = browser.driver.getWindowHandle();
+      browser.newTab();
+      logIn(browser, "gateway-2");
+      CLUSTER.kill(List.of(CLUSTER.node("gateway-1")));
+
+      browser.click("Signed in as");
+      browser.click("Sign out");
+
+      browser.driver.switchTo().window(first);
+      Browser.eventually(() -> assertThat(browser.text("body")).doesNotContain("Signed in"));
+    }
+  }
+
+  @Test
   void aRenewalMovesToAnotherGateway() throws Exception {
     try (var issuer = new TestIssuer();
         var browser = new Browser(downloads)) {

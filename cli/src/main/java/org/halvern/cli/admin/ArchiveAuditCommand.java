@@ -14,6 +14,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -95,8 +96,39 @@ public final class ArchiveAuditCommand extends HalvernCommand {
         draft.saveAs(file);
         client.callLedger("PUT", ARCHIVES + "/" + contents.last, Map.of("sha256", contents.sha256));
         out().printf("Moved entries %d to %d to %s%n", contents.first, contents.last, file);
+        deleteEarlierTries(contents.first, file);
       }
       return contents.last;
+    }
+  }
+
+  /** An interrupted run may have left a file with the first of the same entries. */
+  private void deleteEarlierTries(long first, Path whole) throws IOException {
+    String names = String.format(Locale.ROOT, "audit-%015d-*.jsonl.gz", first);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, names)) {
+      for (Path other : files) {
+        if (!Files.isSameFile(other, whole) && isStartOf(whole, other)) {
+          Files.delete(other);
+        }
+      }
+    }
+  }
+
+  private static boolean isStartOf(Path whole, Path part) {
+    try (InputStream packedWhole = Files.newInputStream(whole);
+        InputStream packedPart = Files.newInputStream(part);
+        InputStream all = new GZIPInputStream(packedWhole);
+        InputStream start = new GZIPInputStream(packedPart)) {
+      for (byte[] piece = start.readNBytes(1 << 16);
+          piece.length > 0;
+          piece = start.readNBytes(1 << 16)) {
+        if (!Arrays.equals(piece, all.readNBytes(piece.length))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException unreadable) {
+      return false;
     }
   }
 

@@ -11,7 +11,7 @@ const SIGNED_OUT_KEY = "halvern.signed-out";
 
 const otherTabs = new BroadcastChannel(SIGNED_OUT_KEY);
 
-/** Tabs of other gateways are out of that channel's reach, so they ask their own for news. */
+/** Tabs of other gateways are out of that channel's reach, so they ask the gateways for news. */
 const ENDING_KEY = "halvern.ending";
 const NEWS_MILLIS = 4000;
 
@@ -71,8 +71,12 @@ export async function redeemCode() {
   const body = { code, verifier: arrival.trip.verifier, redirectUri: redirectUri() };
   const reply = await callOpenly("/v1/sign-in/tokens", body);
   localStorage.removeItem(SIGNED_OUT_KEY);
-  sessionStorage.removeItem(ENDING_KEY);
-  await hasEnded(reply.accessToken);
+  // Any gateway may stand in later, but only the one in use is waited for.
+  const looks = allGateways().map((gateway) => {
+    sessionStorage.removeItem(ENDING_KEY + gateway);
+    return hasEnded(gateway, reply.accessToken);
+  });
+  await looks[0];
   return keep(reply);
 }
 
@@ -151,17 +155,20 @@ async function lastEnding(gateway, body) {
   }
 }
 
-/** @param {string} accessToken */
-async function hasEnded(accessToken) {
-  const last = await lastEnding("", { accessToken });
+/**
+ * @param {string} gateway
+ * @param {string} accessToken
+ */
+async function hasEnded(gateway, accessToken) {
+  const last = await lastEnding(gateway, { accessToken });
   if (last === undefined) return false;
-  const known = sessionStorage.getItem(ENDING_KEY) ?? last;
-  sessionStorage.setItem(ENDING_KEY, last);
+  const known = sessionStorage.getItem(ENDING_KEY + gateway) ?? last;
+  sessionStorage.setItem(ENDING_KEY + gateway, last);
   return last !== "" && last !== known;
 }
 
 export async function hasSignedOutAtAnotherGateway() {
-  return !!grant() && !!token.get() && (await hasEnded(token.get()));
+  return !!grant() && !!token.get() && (await hasEnded(allGateways()[0] ?? "", token.get()));
 }
 
 /** @param {() => void} signOut */

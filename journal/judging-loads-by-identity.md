@@ -28,6 +28,10 @@ Seeds 0 to 31 all failed against that build, one only because it has no `unload 
 
 Those runs did not show an erasure's retraction swallowing another patient's event, nor the bugs of restores and retirements, although the model has those acts.
 
+## What it found after the fixes
+
+Seeds 0 to 85 found seven bugs, which `IdentityFindsTest` keeps. With those situations left out, 48 of the seeds 1000 to 1048 passed, and the other gave `RefiledRetractionTest`. A seed took 7 to 31 s on a busy machine, so the aim of 200 was missed. Only CI's four seeds have run since the seven were fixed and their situations put back.
+
 ## What it cannot find
 
 It has no `--ids`, so it misses a restore that forgets them. It also has no Synthea or MEDS, joined stays, undated rows, panels, tags, killed commands or older snapshots, and does not query during a load or search files after an erasure. Its corrections are of whole rows, over HTTP. `RefreshModelTest` stays for the formats, stays and dates.

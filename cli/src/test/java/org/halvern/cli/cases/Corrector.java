@@ -47,10 +47,7 @@ final class Corrector {
    */
   void correctFromOld(List<Stored> old, List<Stored> fresh) {
     // Revisions of an id that a file chose count in any order, so it cannot be refused.
-    boolean refusesOldIds =
-        world.format == ExtractFormat.EVENTS
-            ? OpenBug.OLD_ID_OF_AN_EVENT_FILE.isTried()
-            : !world.format.isEventFile();
+    boolean refusesOldIds = world.format != ExtractFormat.EVENTS_WITH_IDS;
     Optional<Happening> chosen =
         choose(
             old,

@@ -124,21 +124,15 @@ final class HiddenWorld {
 
   /** Changes a few rows, each in one way, so that something always ties it to its former self. */
   void edit() {
-    Predicate<Happening> inPlace = this::mayChangeInPlace;
-    Predicate<Happening> isResult = inPlace.and(it -> it.kind == Kind.RESULT);
+    Predicate<Happening> isResult = it -> it.kind == Kind.RESULT;
     Predicate<Happening> isRow = it -> !it.isOfThePerson();
     boolean isFhir = format == ExtractFormat.FHIR;
     for (int edits = random.nextInt(4); edits > 0; edits--) {
       switch (random.nextInt(isFhir ? 11 : 8)) {
         case 0 -> change("amend", isResult, it -> it.value = newValue());
-        case 1 ->
-            change(
-                "redate",
-                inPlace.and(it -> it.kind != Kind.STAY),
-                it -> it.date = it.date.plusDays(1));
+        case 1 -> change("redate", it -> it.kind != Kind.STAY, it -> it.date = it.date.plusDays(1));
         case 2 -> change("give a visit to", isResult, it -> it.visit = "9" + newValue());
-        case 3 ->
-            change("end", inPlace.and(HiddenWorld::isUnderWay), it -> it.end = it.date.plusDays(3));
+        case 3 -> change("end", HiddenWorld::isUnderWay, it -> it.end = it.date.plusDays(3));
         case 4 -> change("rekey", isRow, this::rekey);
         case 5 -> change("delete", it -> it.kind != Kind.BIRTH, this::delete);
         case 6 -> aimAt(it -> it.isDeleted && !hasChanged(it)).ifPresent(this::bringBack);
@@ -146,7 +140,7 @@ final class HiddenWorld {
         case 7 ->
             change(
                 "refile",
-                isRow.and(inPlace).and(it -> !it.wasEverCorrected || format.hasOwnIds()),
+                isRow.and(it -> !it.wasEverCorrected || format.hasOwnIds()),
                 this::refile);
         case 8 -> change("unmerge", it -> it.kind == Kind.BIRTH && isMerged(it), this::unmerge);
         default -> change("merge", it -> it.kind == Kind.BIRTH && !isMerged(it), this::merge);
@@ -231,7 +225,7 @@ final class HiddenWorld {
     it.isDeleted = false;
     boolean isTaken = present().stream().anyMatch(row -> row.key == it.key && !row.equals(it));
     it.key = isTaken || oneIn(2) ? ++lastKey : it.key;
-    if (oneIn(3) && it.kind != Kind.STAY && mayChangeInPlace(it)) {
+    if (oneIn(3) && it.kind != Kind.STAY) {
       it.date = it.date.plusDays(1);
     }
     touch(it);
@@ -250,12 +244,6 @@ final class HiddenWorld {
   private void unmerge(Happening birth) {
     relinked.addAll(recordsOf(birth.patient));
     mergedInto.remove(birth.patient);
-  }
-
-  private boolean mayChangeInPlace(Happening it) {
-    return format != ExtractFormat.EVENTS_WITH_IDS
-        || !it.wasEverCorrected
-        || OpenBug.CHANGED_ROW_WITH_ITS_OWN_ID.isTried();
   }
 
   private boolean hasDied(String patient) {

@@ -24,7 +24,6 @@ final class IdentityStory {
   private final Corrector corrector;
   private final Operator operator;
   private final Extracts extracts;
-  private int unloadedIn;
 
   IdentityStory(HiddenWorld world, Hospitals sites, boolean isDealt) {
     this.world = world;
@@ -89,7 +88,7 @@ final class IdentityStory {
           .filter(it -> it.keyWhenRefiled != 0 && it.keyWhenRefiled != it.key)
           .forEach(oracle::noteOverruled);
     }
-    if (way >= 7 && (unloadedIn < world.month || OpenBug.OLD_ID_ACROSS_AN_UNLOAD.isTried())) {
+    if (way >= 7) {
       corrector.correctFromOld(export, inspector.check());
     }
   }
@@ -138,24 +137,12 @@ final class IdentityStory {
 
   private void unloadAndLoad() throws IOException {
     editOrRenumber();
-    if (world.happenings.stream().noneMatch(this::forbidsUnload)) {
-      operator.unload();
-      unloadedIn = world.month;
-      inspector.check();
-      if (world.oneIn(2) && (!world.format.isEventFile() || OpenBug.RENAMED_EVENT_FILE.isTried())) {
-        rename();
-      }
+    operator.unload();
+    inspector.check();
+    if (world.oneIn(2)) {
+      rename();
     }
     replace();
-  }
-
-  private boolean forbidsUnload(Happening it) {
-    boolean mayHaveLeft = world.hasChanged(it) || it.isDeleted || !oracle.judges(it.number);
-    return it.wasEverCorrected
-        && ((world.format == FHIR
-                && world.hasGrown(it)
-                && !OpenBug.UNLOAD_OF_A_GROWN_RESOURCE.isTried())
-            || (operator.isDealt && mayHaveLeft && !OpenBug.DEALT_STOP_AFTER_AN_UNLOAD.isTried()));
   }
 
   private void loseFolder() throws IOException {

@@ -1,7 +1,7 @@
-# A correction from before an unload puts old fields back
+# A correction from before an unload put old fields back
 
 - **Found by** the model that mended its neighbours, by reading.
 - **How it shows.** The reload had moved a result to another visit, and the correction moves it back with 200.
 - **Cause.** A site notes what a load changes, but a reload after `unload` only adds.
-- **State.** Open. No fix has been tried.
-- **Test.** `CorrectionsHoldTest.aCorrectionFromBeforeAnUnloadKeepsWhatTheReloadChanged`, which is marked as expected to fail.
+- **Fix.** A reload compares each event with its unloaded row, and leaves a `FormerValue` for what differs. It costs a look-up for each. That needs the reload to come [before the erasure](correction-from-before-unload-misses.md).
+- **Test.** `CorrectionsHoldTest.aCorrectionFromBeforeAnUnloadKeepsWhatTheReloadChanged`.

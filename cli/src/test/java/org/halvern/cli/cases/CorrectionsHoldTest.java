@@ -537,7 +537,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the visit that the reload gave")
   void aCorrectionFromBeforeAnUnloadKeepsWhatTheReloadChanged() throws IOException {
     load(resultInVisit(1, "e1", 41)).succeeded();
     Event old = only(POTASSIUM);

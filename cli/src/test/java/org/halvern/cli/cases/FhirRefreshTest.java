@@ -190,7 +190,10 @@ final class FhirRefreshTest {
     load(panel(1, "", "8480-6")).succeeded();
     sites.write("a", retraction(sites.only("p1", "LOINC:8480-6")));
     sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
-    assertThat(load(panel(2, "", "8867-4", "8480-6")).expect(2).err()).contains("may have gained");
+    load(panel(2, "", "8867-4", "8480-6")).succeeded();
+    assertThat(sites.events("a"))
+        .map(Event::code)
+        .containsExactlyInAnyOrder("LOINC:85354-9", "LOINC:8867-4");
   }
 
   @ParameterizedTest

@@ -90,15 +90,6 @@ final class HiddenWorld {
     return it.version == month;
   }
 
-  /** Whether its FHIR resource may have more events than it once had. */
-  boolean hasGrown(Happening it) {
-    return switch (it.kind) {
-      case BIRTH, DEATH -> deathOf(it.patient).isPresent();
-      case RESULT -> testsWithTwoCodes.contains(it.test());
-      case STAY -> it.end != null && it.date.getYear() >= YEAR_OF_OPEN_STAYS;
-    };
-  }
-
   int newValue() {
     return ++lastValue;
   }

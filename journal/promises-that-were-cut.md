@@ -14,7 +14,7 @@ A model that compared the manuals of 0.3.0 and 0.4.0 found promises that had bec
 | Exports without the ledger are audited later | Back | `LateAuditEntryTest` |
 | No snapshot has a write without earlier ones | Back | The history checker |
 | An answer comes within `waitMs + timeoutMs` | Back | Of 60 queries with paused sites or a paused ledger, every answer was in time. Refusals came up to 27 ms late, on a busy machine |
-| A backup needs no room | Back | Not yet run on a disk with no free byte |
+| A backup needs no room | Back | A small site gave one with no free byte |
 | A killed `restore` leaves none or all | Back | After 14 kills at file calls it could be run again. Four were followed to the whole count, and the two replicas that were started in between stayed missing. No kill fell after the last rename |
 | An interrupted `archive-audit` can be run again | Back | Four kills lost no entry, but one [left some twice](bugs/killed-archive-doubles-entries.md), which is mended |
 | `unload` lists the pins | Holds. The command says it, so the manual need not | `UnloadCommand` |

@@ -162,6 +162,9 @@ class Nodes:
     def upgrade(self, node: str) -> CompletedProcess[str]:
         """Restarts the node with the next release's own command, which returns once its group serves."""
         self.upgraded.add(node)
+        if self.next_release and node in self.cluster.groups["ledger"]:
+            # The manual has admins replace their command before the last ledger node.
+            self.cluster.halvern = self.next_release
         done = self._launch("restart", self._folder, node)
         self.adopt(node)
         return done

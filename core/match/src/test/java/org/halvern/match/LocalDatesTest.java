@@ -21,7 +21,6 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -428,7 +427,11 @@ class LocalDatesTest {
                     patient + " later 2021-02-01",
                     patient + " dx " + time));
     String clipped = "('stay' CLIPPED TO '2021-01-03')";
-    for (String spans : List.of(clipped, "('earlier' OR " + clipped + ")")) {
+    for (String spans :
+        List.of(
+            clipped,
+            "('earlier' OR " + clipped + ")",
+            "(('earlier' CLIPPED TO '2021-12-31') OR " + clipped + ")")) {
       assertMembers("'dx' AND DURING " + spans, "date", "evening");
       assertMembers("'dx' AND 'stay' IN THE SAME SPAN OF " + spans, "date", "evening");
       assertMembers("'stay' AND 'dx' WHOLLY IN THE SAME SPAN OF " + spans, "date", "evening");
@@ -438,12 +441,39 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the date before the clip")
   void aClipHoldsNoEveningBeforeItsFirstDateInAnotherZone() {
     given("p stay 2020-03-02T00:00+01:00 2020-03-03T12:00+01:00", "p dx 2020-03-01T21:00-05:00");
     assertThat(answer("'dx' AND DURING ('stay' CLIPPED FROM '2020-03-02')"))
         .as("the date before the clip")
         .isEmpty();
+  }
+
+  @Test
+  void noFormSeesTheDateBeforeAClipAndAllSeeItsFirstMorning() {
+    Map.of(
+            "date", "2020-03-02",
+            "morning", "2020-03-02T00:30-05:00",
+            "early", "2020-03-02T03:00+11:00",
+            "eve", "2020-03-01T21:00-05:00")
+        .forEach(
+            (patient, time) ->
+                given(
+                    patient + " stay 2020-03-02T00:00+01:00 2020-03-03T12:00+01:00",
+                    patient + " earlier 2020-01-01 2020-01-02",
+                    patient + " later 2021-02-01",
+                    patient + " dx " + time));
+    String clipped = "('stay' CLIPPED FROM '2020-03-02')";
+    for (String spans :
+        List.of(
+            clipped,
+            "('earlier' OR " + clipped + ")",
+            "(('earlier' CLIPPED TO '2020-12-31') OR " + clipped + ")")) {
+      assertMembers("'dx' AND DURING " + spans, "date", "morning");
+      assertMembers("'dx' AND 'stay' IN THE SAME SPAN OF " + spans, "date", "morning");
+      assertMembers("'stay' AND 'dx' WHOLLY IN THE SAME SPAN OF " + spans, "date", "morning");
+      assertMembers(
+          "'later' AND DURING ('dx' LASTING UNTIL THE END OF " + spans + ")", "early", "eve");
+    }
   }
 
   @Test

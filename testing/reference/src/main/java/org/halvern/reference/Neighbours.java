@@ -173,7 +173,7 @@ final class Neighbours {
     found = found.filter(row -> lies(row, guard.where(), step));
     for (Guard.Clip clip : guard.clips()) {
       List<StepMatch> parts = Steps.spanAround(steps.wholes(clip.spans()), step.from());
-      List<StepMatch> dates = Steps.spanAround(steps.untilLastDates(clip.spans()), step.from());
+      List<StepMatch> dates = Steps.spanAround(steps.outToDates(clip.spans()), step.from());
       Predicate<Moment> lastsUntil =
           edge ->
               Stream.of(parts, dates)
@@ -181,7 +181,10 @@ final class Neighbours {
       found =
           found.filter(
               row ->
-                  parts.stream().anyMatch(part -> part.from().startsBy(row.from()))
+                  Stream.of(parts, dates)
+                          .allMatch(
+                              span ->
+                                  span.stream().anyMatch(part -> part.from().startsBy(row.from())))
                       && lastsUntil.test(row.from())
                       && (!clip.wholly() || lastsUntil.test(row.to())));
     }

@@ -15,6 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.halvern.model.Times;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
@@ -166,7 +167,7 @@ final class Steps {
   }
 
   private Stream<StepMatch> holding(Pattern spans, Moment from, Moment to) {
-    return holding(untilLastDates(spans), from, to).findAny().isPresent()
+    return holding(outToDates(spans), from, to).findAny().isPresent()
         ? holding(wholes(spans), from, to)
         : Stream.empty();
   }
@@ -188,15 +189,22 @@ final class Steps {
     return unitedOnce(united, spans, this::spans);
   }
 
-  /** The spans hold only what these do too, and so nothing after the last date of a clip. */
-  List<List<StepMatch>> untilLastDates(Pattern spans) {
+  /** The spans hold only what these do too, and so nothing outside the dates of a clip. */
+  List<List<StepMatch>> outToDates(Pattern spans) {
     return unitedOnce(stretched, spans, this::stretched);
   }
 
   private Stream<StepMatch> stretched(Pattern spans) {
     return switch (spans) {
-      case Pattern.Periods periods when periods.clipDates().max() < FOREVER ->
-          clipped(spans(periods).map(span -> StepMatch.period(span.from(), Moment.OPEN)), periods);
+      case Pattern.Periods periods when !periods.clipDates().equals(Range.ALWAYS) -> {
+        long pastAllZones = 2 * Times.SECONDS_PER_DAY;
+        long back = periods.clipDates().min() > -FOREVER ? pastAllZones : 0;
+        long on = periods.clipDates().max() < FOREVER ? pastAllZones : 0;
+        yield clipped(
+            spans(periods)
+                .map(span -> StepMatch.period(span.from().plus(-back), span.to().plus(on))),
+            periods);
+      }
       case Pattern.Alternatives(List<Pattern> branches) ->
           branches.stream().flatMap(this::stretched);
       default -> spans(spans);

@@ -122,7 +122,7 @@ public final class Evaluator {
       case Op.Union union -> union(union.of());
       case Op.Keep keep -> keep(keep, isNeeded);
       case Op.Span span -> span(rows(span.of(), isNeeded), span);
-      case Op.Join join -> SpanSweeps.joined(rows(join.of(), isNeeded), join.gap(), scratch);
+      case Op.Join join -> SpanSweeps.joined(rows(join.of(), isNeeded), join, scratch);
       case Op.United united ->
           SpanSweeps.united(rows(united.of(), isNeeded), united.gap(), scratch);
       case Op.Clip clip -> Clipping.clipped(rows(clip.of(), isNeeded), clip, scratch);

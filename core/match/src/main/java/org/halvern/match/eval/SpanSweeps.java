@@ -18,13 +18,20 @@ public final class SpanSweeps {
     void accept(int from, int to);
   }
 
+  /** A gateway joins the patients of several sites itself, so a site must join as it does. */
+  static Rows joined(Rows rows, Op.Join join, Scratch scratch) {
+    return join.keepsEveryDate()
+        ? joined(rows, join.gap(), scratch)
+        : joinedInOrder(rows, join.gap(), /* keepsEveryDate= */ false, scratch);
+  }
+
   /** See {@link Op.Join}. */
   public static Rows joined(Rows rows, long gap, Scratch scratch) {
     if (!hasEarlyEnds(rows)) {
-      return joinedInOrder(rows, gap, scratch);
+      return joinedInOrder(rows, gap, /* keepsEveryDate= */ true, scratch);
     }
     RowsBuilder sorted = new RowsBuilder(scratch);
-    sorted.addAll(joinedInOrder(byPlace(rows, scratch), gap, scratch));
+    sorted.addAll(joinedInOrder(byPlace(rows, scratch), gap, /* keepsEveryDate= */ true, scratch));
     return sorted.build();
   }
 
@@ -61,7 +68,7 @@ public final class SpanSweeps {
     return new Rows(starts, rows.size, ends, null, null, datings);
   }
 
-  private static Rows joinedInOrder(Rows rows, long gap, Scratch scratch) {
+  private static Rows joinedInOrder(Rows rows, long gap, boolean keepsEveryDate, Scratch scratch) {
     long[] starts = scratch.longs(rows.size);
     long[] ends = scratch.longs(rows.size);
     long[] datings = rows.datings == null ? null : scratch.longs(rows.size);
@@ -72,13 +79,19 @@ public final class SpanSweeps {
         gap,
         scratch,
         (from, to) -> {
-          end.setToJoinedEnd(rows, from, to);
+          end.setToLastEnd(rows, from, to);
+          int first = from;
+          long ofStart = rows.startDating(from);
+          if (datings != null && keepsEveryDate) {
+            end.keepEveryDate(rows, from, to);
+            first = firstByInstant(rows, from, to);
+            ofStart = ofJoinedStart(rows, first, from, to);
+          }
           int at = count[0]++;
-          int first = datings == null ? from : firstByInstant(rows, from, to);
           starts[at] = rows.starts[first];
           ends[at] = end.time();
           if (datings != null) {
-            datings[at] = Datings.ofRow(ofJoinedStart(rows, first, from, to), end.dating());
+            datings[at] = Datings.ofRow(ofStart, end.dating());
           }
         });
     return new Rows(starts, count[0], ends, null, null, datings);

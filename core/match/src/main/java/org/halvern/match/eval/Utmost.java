@@ -32,19 +32,19 @@ final class Utmost {
     }
   }
 
-  /**
-   * Becomes the end of some rows that are joined. An earlier end in another zone can have a later
-   * local date, and then lends the latest instant its clock.
-   */
-  void setToJoinedEnd(Rows rows, int from, int to) {
+  void setToLastEnd(Rows rows, int from, int to) {
     long[] ends = rows.endsOrStarts();
     clear();
     for (int row = from; row < to; row++) {
       add(ends[row], rows.endDating(row));
     }
-    if (rows.datings == null) {
-      return;
-    }
+  }
+
+  /**
+   * Turns the last end of some dated rows into their joined end. An earlier end in another zone can
+   * have a later local date, and then lends the latest instant its clock.
+   */
+  void keepEveryDate(Rows rows, int from, int to) {
     long local = -Keys.SENTINEL;
     for (int row = from; row < to; row++) {
       if (!Datings.isDateEnd(rows.endDating(row))) {

@@ -40,8 +40,17 @@ public sealed interface Op {
   /** Each row, now from {@code start} to {@code end}. The starts must keep their order. */
   record Span(int of, int start, int end) implements Rows {}
 
-  /** Rows become one where the next starts at most {@code gap} after the last ended. */
-  record Join(int of, long gap) implements Rows {}
+  /**
+   * Rows become one where the next starts at most {@code gap} after the last ended.
+   *
+   * @param keepsEveryDate whether the joined edges take the utmost local dates of all the rows. In
+   *     a plan of version 7 they keep their own.
+   */
+  record Join(int of, long gap, @AddedIn(8) boolean keepsEveryDate) implements Rows {
+    public Join(int of, long gap) {
+      this(of, gap, /* keepsEveryDate= */ true);
+    }
+  }
 
   /**
    * Each span, now from the start of all that it is joined with. They keep their own ends, since of

@@ -98,9 +98,9 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
 
   private int endOf(Pattern spans, boolean dated) {
     int end = ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER, null));
-    // Past a last date this start never comes. Otherwise it is set back, so that the end is later.
+    // Outside the dates this start never comes. Otherwise it is set back, so that the end is later.
     return steps
-        .untilLastDates(spans)
+        .outToDates(spans)
         .map(dates -> ops.add(new Op.Cover(dates, ops.start(), false, NEVER, null)))
         .map(start -> ops.extreme(true, List.of(end, ops.plus(start, -FOREVER / 2))))
         .orElse(end);

@@ -6,7 +6,6 @@ import org.halvern.match.plan.Op;
 import org.halvern.match.wire.RecordCodec;
 import org.halvern.model.Times;
 import org.halvern.model.query.Range;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ClippingTest {
@@ -28,7 +27,6 @@ class ClippingTest {
 
   /** That gateway joins the patients of several sites itself, and keeps the first start's date. */
   @Test
-  @KnownBug("the local start that 0.4.0 gives")
   void aSiteJoinsPeriodsForAnOldGatewayAsThatGatewayDoes() {
     Op.Join old = RecordCodec.decode(RecordCodec.encode(new Op.Join(0, 0), 7), Op.Join.class);
     try (Scratch scratch = Scratch.borrow()) {
@@ -37,7 +35,7 @@ class ClippingTest {
       var stays = new RowsBuilder(scratch);
       stays.add(-HOUR, 48 * HOUR, 0, 0, Datings.ofRow(east, west));
       stays.add(2 * HOUR, 8 * HOUR, 0, 0, Datings.ofRow(west, west));
-      assertThat(SpanSweeps.joined(stays.build(), old.gap(), scratch).localStart(0))
+      assertThat(SpanSweeps.joined(stays.build(), old, scratch).localStart(0))
           .as("the local start that 0.4.0 gives")
           .isZero();
     }

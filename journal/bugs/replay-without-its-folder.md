@@ -3,5 +3,6 @@
 - **Found by** the model that mended its neighbours, by reading.
 - **How it shows.** It gives other ids than before the loss, so corrections that are sent again can hit other events.
 - **Cause.** Only `D/sources` shows that the site has lost loads.
-- **State.** Open. No fix has been tried.
-- **Test.** `LoadAfterLossTest.aReplayThatGivesOtherIdsStopsThoughTheFolderIsLostToo`, which is marked as expected to fail.
+- **Fix.** A source notes how many losses its site had at its last load. If there are more now, a FHIR or dealt load from a folder that does not know the source stops.
+- **Cost.** A truly new FHIR source at a restored site stops once too.
+- **Test.** `LoadAfterLossTest.aReplayThatGivesOtherIdsStopsThoughTheFolderIsLostToo`.

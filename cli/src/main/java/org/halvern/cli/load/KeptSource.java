@@ -154,7 +154,10 @@ final class KeptSource implements Closeable {
     boolean isConfirmed = folder.isConfirmed(newest);
     restored =
         sites.keySet().stream()
-            .filter(site -> hasLost(site, newest, isConfirmed && !strangers.contains(site)))
+            .filter(
+                site ->
+                    hasLost(site, newest, isConfirmed && !strangers.contains(site))
+                        || mayHaveLostUnseen(site, format, strangers.contains(site)))
             .map(SiteSource::site)
             .toList();
     String keptFormat = kept.notes().getOrDefault(FORMAT, format);
@@ -233,6 +236,14 @@ final class KeptSource implements Closeable {
         && (isConfirmed || state.generation() < Long.parseLong(followed));
   }
 
+  /** Without the folder's notes, nothing says which sources a restored site has lost loads of. */
+  private boolean mayHaveLostUnseen(SiteSource site, String format, boolean isStranger) {
+    State state = requireNonNull(sites.get(site));
+    return state.followsLoss()
+        && (lastNotes.isEmpty() || isStranger)
+        && (format.equals("FHIR") || state.isShare());
+  }
+
   /** Where the folder and the sites have parted. To be asked once the load's tables are known. */
   List<String> stops() {
     List<String> stops = new ArrayList<>();
@@ -241,7 +252,7 @@ final class KeptSource implements Closeable {
     boolean canReplay = sites.size() == 1 && !"FHIR".equals(notes.get(FORMAT));
     for (String site : store().isAfresh() && canReplay ? List.<String>of() : restored) {
       stops.add(
-          ("site %s has lost loads of this source, as after a restore. This load would not give it"
+          ("site %s has lost loads of this source, or may have, as after a restore. This load would not give it"
                   + " the rows and ids that it had then, so corrections that are sent again could miss theirs."
                   + " %sWith --yes, it gets the newest rows that %s has. Then repeat no older load, and make"
                   + " each correction since the backup anew, from a fresh export")

@@ -549,7 +549,6 @@ final class CorrectionsHoldTest {
   }
 
   @Test
-  @KnownBug("the id of the death")
   void anIdDoesNotPassOnOnceAnUnloadHasExpired() throws IOException {
     load(fhir(Fhir.patient(who, 1, ""))).succeeded();
     Event birth = only("PERSON:birth");

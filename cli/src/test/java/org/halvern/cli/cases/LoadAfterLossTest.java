@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.cli.TestCluster;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,7 +109,6 @@ final class LoadAfterLossTest {
   }
 
   @Test
-  @KnownBug("the exit of the replay")
   void aReplayThatGivesOtherIdsStopsThoughTheFolderIsLostToo() throws IOException {
     try (var sites = new Hospitals(folder, List.of("a"))) {
       sites.load(sites.omop("1,p1,7")).succeeded();

@@ -7,14 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.cli.Run;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A row that changes its patient and its id in separate loads is still tied to its retraction. */
 final class RefiledRetractionTest {
   @Test
-  @KnownBug("the retracted result")
   void aRetractedResultStopsItsNewIdUnderItsLatestPatient(@TempDir Path folder) throws IOException {
     try (var sites = new Hospitals(folder, List.of("a"))) {
       load(sites, Fhir.potassium("first", 1, "p", 41)).succeeded();

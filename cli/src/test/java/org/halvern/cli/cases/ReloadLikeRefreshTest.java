@@ -12,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,7 +97,6 @@ final class ReloadLikeRefreshTest {
   }
 
   @Test
-  @KnownBug("Expecting code to raise a throwable")
   void theyAreRefusedIfTheErasureCameBeforeTheReload() throws IOException {
     sites.load(sites.omop("1,p,41")).succeeded();
     Event old = sites.only("p", POTASSIUM);

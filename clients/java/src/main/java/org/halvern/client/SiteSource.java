@@ -36,6 +36,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
    * @param change the {@link KeptRows#change} of its last load, or 0
    * @param unkeptTables those whose events come from no kept rows, if it has such a change
    * @param isShare whether its last load was dealt over several sites
+   * @param followsLoss whether the site has lost writes, and has not had this data set since
    * @param dealtTo the sites that its last load was dealt to, if that came after release 0.4
    * @param network all sites of the newest snapshot; empty from release 0.4
    */
@@ -47,6 +48,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
       long change,
       List<String> unkeptTables,
       boolean isShare,
+      boolean followsLoss,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> dealtTo,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> network) {}
 

@@ -445,6 +445,7 @@ paths:
                   change: {type: integer, description: "Names the rows that the command kept for its last load; 0 if it kept none."}
                   unkeptTables: {type: array, items: {type: string}, description: The tables whose events come from no kept rows.}
                   isShare: {type: boolean, description: Whether its last load was dealt over several sites.}
+                  followsLoss: {type: boolean, description: Whether the site has lost writes since it last had this data set.}
                   dealtTo: {type: array, items: {type: string}, description: The sites that its last load was dealt to.}
                   network: {type: array, items: {type: string}, description: The sites of the newest snapshot.}
         default: {$ref: "#/components/responses/Error"}

@@ -8,7 +8,13 @@ import org.halvern.model.Event;
  * no query sees, and an id that follows from that event's. The forms are stored data.
  */
 public sealed interface ControlRow
-    permits Original, Hold, SkippedRevisions, SupersededId, FormerValue, SettledCorrection {
+    permits Original,
+        Hold,
+        SkippedRevisions,
+        SupersededId,
+        FormerValue,
+        UnloadedId,
+        SettledCorrection {
   /** That of the event of which it speaks. */
   String id();
 
@@ -22,6 +28,7 @@ public sealed interface ControlRow
         .or(() -> FormerValue.decode(row))
         .or(() -> SkippedRevisions.decode(row))
         .or(() -> dataSetIdIn(row, SupersededId.ID_END).map(SupersededId::new))
+        .or(() -> dataSetIdIn(row, UnloadedId.ID_END).map(UnloadedId::new))
         .or(() -> dataSetIdIn(row, SettledCorrection.ID_END).map(SettledCorrection::new));
   }
 

@@ -32,6 +32,7 @@ import org.halvern.model.RepeatedTags;
  *     another id
  * @param fields digests that tell which of them a correction has changed; empty before release 0.5
  * @param isWatched whether its row has left, and no load has yet stopped at one of its date
+ * @param laterForms the last few that loads have given its row under the same id
  */
 public record Original(
     String id,
@@ -45,13 +46,15 @@ public record Original(
     boolean hasLeft,
     String mark,
     String fields,
-    boolean isWatched)
+    boolean isWatched,
+    List<String> laterForms)
     implements ControlRow {
   private static final String TAG = "original";
 
   private static final String MARK_TAG = "mark";
   private static final String FIELDS_TAG = "fields";
   private static final String WATCHED_TAG = "watched";
+  private static final String LATER_TAG = "later";
   private static final String ID_END = "!";
 
   /** Keeps the row apart from the events of a hospital whose own ids may end in anything. */
@@ -63,6 +66,8 @@ public record Original(
 
   /** More would not fit into a tag. */
   private static final int MAX_ALIASES = 24;
+
+  private static final int MAX_LATER_FORMS = 7;
 
   /** Of an event that names its source. */
   public static Original of(String id, Event event) {
@@ -78,7 +83,8 @@ public record Original(
         false,
         id.equals(event.id()) ? DerivedTags.markOfOldExport(event) : "",
         "",
-        false);
+        false,
+        List.of());
   }
 
   /** Whether a higher revision of this stored row corrects a data set's event. */
@@ -137,7 +143,10 @@ public record Original(
             Boolean.parseBoolean(words.get(5)),
             row.details().tags().getOrDefault(MARK_TAG, ""),
             String.join("", Maps.filterKeys(row.details().tags(), Original::isOfFields).values()),
-            row.details().tags().containsKey(WATCHED_TAG)));
+            row.details().tags().containsKey(WATCHED_TAG),
+            Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList(row.details().tags().getOrDefault(LATER_TAG, ""))));
   }
 
   public static String patientOf(Event event) {
@@ -191,8 +200,19 @@ public record Original(
 
   public Original ofRecord(String newRecord) {
     return new Original(
-        id, source, table, patient, code, aliases, content, newRecord, hasLeft, mark, fields,
-        isWatched);
+        id,
+        source,
+        table,
+        patient,
+        code,
+        aliases,
+        content,
+        newRecord,
+        hasLeft,
+        mark,
+        fields,
+        isWatched,
+        laterForms);
   }
 
   public Original ofSource(String name) {
@@ -208,7 +228,8 @@ public record Original(
         hasLeft,
         mark,
         fields,
-        isWatched);
+        isWatched,
+        laterForms);
   }
 
   public Original asLeft(boolean staysWatched) {
@@ -224,13 +245,25 @@ public record Original(
         true,
         mark,
         fields,
-        staysWatched);
+        staysWatched,
+        laterForms);
   }
 
   public Original withFields(String digests) {
     return new Original(
-        id, source, table, patient, code, aliases, content, record, hasLeft, mark, digests,
-        isWatched);
+        id,
+        source,
+        table,
+        patient,
+        code,
+        aliases,
+        content,
+        record,
+        hasLeft,
+        mark,
+        digests,
+        isWatched,
+        laterForms);
   }
 
   public Original codedAs(Event event) {
@@ -246,7 +279,62 @@ public record Original(
         hasLeft,
         mark,
         fields,
-        isWatched);
+        isWatched,
+        laterForms);
+  }
+
+  /** The source now gives the row so, and may next give it another id. */
+  public Original seenAs(Event event) {
+    String form = patientOf(event) + codeOf(event) + aliasesOf(event).getFirst() + contentOf(event);
+    if (lastForm().isOf(event.patient()) && lastForm().saysTheSameAs(event)) {
+      return this;
+    }
+    return new Original(
+        id,
+        source,
+        table,
+        patient,
+        code,
+        aliases,
+        content,
+        record,
+        hasLeft,
+        mark,
+        fields,
+        isWatched,
+        Stream.concat(Stream.of(form), laterForms.stream())
+            .distinct()
+            .limit(MAX_LATER_FORMS)
+            .toList());
+  }
+
+  /** The row as it was corrected, and as it was {@link #seenAs seen} since. */
+  public Stream<Original> forms() {
+    return Stream.concat(Stream.of(this), laterForms.stream().map(this::inForm));
+  }
+
+  public Original lastForm() {
+    return laterForms.isEmpty() ? this : inForm(laterForms.getFirst());
+  }
+
+  private Original inForm(String form) {
+    List<String> digests = Splitter.fixedLength(DIGEST_CHARS).splitToList(form);
+    List<String> dated =
+        Stream.concat(Stream.of(digests.get(2)), aliases.stream().skip(1)).toList();
+    return new Original(
+        id,
+        source,
+        table,
+        digests.get(0),
+        digests.get(1),
+        dated,
+        digests.get(3),
+        record,
+        hasLeft,
+        mark,
+        fields,
+        isWatched,
+        List.of());
   }
 
   /** A stored row as release 0.4 reads it. */
@@ -254,6 +342,7 @@ public record Original(
     var tags = new TreeMap<>(row.details().tags());
     tags.keySet().removeIf(Original::isOfFields);
     tags.remove(WATCHED_TAG);
+    tags.remove(LATER_TAG);
     return row.with(row.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
   }
 
@@ -270,7 +359,8 @@ public record Original(
         hasLeft,
         mark,
         fields,
-        isWatched);
+        isWatched,
+        laterForms);
   }
 
   /**
@@ -300,6 +390,9 @@ public record Original(
         Splitter.fixedLength(EventFields.MAX_TEXT_CHARS).omitEmptyStrings().splitToList(fields);
     for (int piece = 0; piece < pieces.size(); piece++) {
       tags.put(RepeatedTags.keyAt(FIELDS_TAG, piece), pieces.get(piece));
+    }
+    if (!laterForms.isEmpty()) {
+      tags.put(LATER_TAG, String.join(" ", laterForms));
     }
     if (isWatched) {
       tags.put(WATCHED_TAG, Tags.YES);

@@ -16,7 +16,20 @@ final class ControlRowTest {
   void eachStoredFormHasItsType() {
     assertThat(ControlRow.in(row(ID + "!", 1, "original", "p c aliasOne v r true")))
         .contains(
-            new Original(ID, "", "", "p", "c", List.of("aliasOne"), "v", "r", true, "", "", false));
+            new Original(
+                ID,
+                "",
+                "",
+                "p",
+                "c",
+                List.of("aliasOne"),
+                "v",
+                "r",
+                true,
+                "",
+                "",
+                false,
+                List.of()));
     assertThat(ControlRow.in(row(ID + "!!", 5, "after", "3")))
         .contains(new SkippedRevisions(ID, 3, 5));
     assertThat(ControlRow.in(row("e!0123456789abcdef", 2, "holds", "yes")))

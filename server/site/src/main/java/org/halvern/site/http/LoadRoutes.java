@@ -183,6 +183,7 @@ final class LoadRoutes {
               .await(snapshots.peek(LEDGER_TIMEOUT), "the ledger does not answer");
       state
           .put("isShare", source.getIsShare())
+          .put("followsLoss", loader.losses() > source.getLosses())
           .put("dealtTo", source.getDealtToList())
           .put("network", newest.sites().keySet());
     }

@@ -230,6 +230,9 @@ record WriteRequest(
     if (id == null || sites.isEmpty()) {
       throw bad(shape);
     }
+    require(
+        !id.startsWith(SiteLedger.DEAL_PREFIX),
+        "a correction's id may not begin with " + SiteLedger.DEAL_PREFIX);
     return Optional.of(new CorrectionScope(id, ImmutableSortedSet.copyOf(sites)));
   }
 

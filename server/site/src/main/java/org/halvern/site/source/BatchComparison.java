@@ -18,6 +18,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.site.state.FormerValues;
 import org.halvern.site.state.RowFields;
+import org.halvern.site.state.UnloadedRows;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -61,7 +62,7 @@ final class BatchComparison {
         PatientTable patients,
         @Nullable LegacyRows legacy) {
       var ids = new StoredIds(request.name());
-      var unloaded = new UnloadedRows(request, stored);
+      var unloaded = new UnloadedRows(request.sources(), stored::hasAllRemovedAt);
       var corrections = new StoredCorrections(request, stored, unloaded);
       return new Shared(
           request,
@@ -159,6 +160,11 @@ final class BatchComparison {
     if (!returnsToItsExtract(sent)) {
       SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
     }
+    if (!request.replaces()) {
+      shared.unloaded.objectionTo(sent, finder).ifPresent(BatchComparison::refuse);
+      findings.correctsUnloaded |=
+          shared.unloaded.isCorrectedBy(sent, finder) && finder.find(sent.id()).isEmpty();
+    }
     // A file may revise millions of its own rows, and each still tells of its patient and code.
     if (sent.revision() > 1 && (sent.deleted() || CorrectedIds.mayBeOfDataSet(sent.id()))) {
       finder
@@ -178,12 +184,13 @@ final class BatchComparison {
         && finder.find(SupersededId.rowIdOf(sent.id())).filter(this::isOwn).isPresent();
   }
 
+  private static void refuse(String reason) {
+    throw new Refusal(Refusal.Kind.CONFLICT, reason);
+  }
+
   private void noteCorrected(Event old, Event sent) {
     FormerValues.objectionTo(sent, old, id -> finder.find(id).isPresent())
-        .ifPresent(
-            reason -> {
-              throw new Refusal(Refusal.Kind.CONFLICT, reason);
-            });
+        .ifPresent(BatchComparison::refuse);
     if (StoredIds.isLegacy(old)) {
       findings.corrected.add(SourceNames.LEGACY);
     } else if (Original.isDue(old) || (Original.isOfExtract(old) && !request.replaces())) {

@@ -61,6 +61,9 @@ final class CorrectionJudge {
   /** The events that the load leaves out for live corrections, by the ids of those. */
   private final Map<String, List<Event>> carried = new ConcurrentHashMap<>();
 
+  /** By their ids, the corrected events of resources as the load has them. */
+  private final Map<String, Event> seen = new ConcurrentHashMap<>();
+
   private final LongAdder carriedBytes = new LongAdder();
 
   /** By the ids or the {@link #endOf ends} that retracted rows may gain, their retractions. */
@@ -218,7 +221,7 @@ final class CorrectionJudge {
   }
 
   private static List<String> keysWatched(Original row, List<String> keysOfDate) {
-    return Stream.concat(keysOfDate.stream(), Stream.of(Suspects.keyOfValue(row))).toList();
+    return Stream.concat(keysOfDate.stream(), row.forms().map(Suspects::keyOfValue)).toList();
   }
 
   private boolean isInReach(Original row) {
@@ -390,6 +393,12 @@ final class CorrectionJudge {
   /** The load leaves the event out for the correction. Any thread may call it. */
   void noteLeftOut(Event correction, Event event) {
     Corrected known = corrected.get(correction.id());
+    if (known != null
+        && isOfResources()
+        && Original.hadCode(event, known.original.code())
+        && seen.putIfAbsent(correction.id(), event) == null) {
+      carriedBytes.add(Held.inEvent(event) + Held.inEntries(1));
+    }
     if (!correction.deleted()) {
       carried.computeIfAbsent(correction.id(), _ -> new CopyOnWriteArrayList<>()).add(event);
       carriedBytes.add(Held.inEvent(event) + Held.inEntries(1));
@@ -449,6 +458,12 @@ final class CorrectionJudge {
     List<LeftRow> own = new ArrayList<>();
     try (NewestRows.Finder finder = stored.new Finder()) {
       carried.forEach((id, leftOut) -> follow(id, leftOut, finder, add));
+      seen.forEach(
+          (id, event) ->
+              corrections
+                  .originalOf(finder, id)
+                  .map(row -> row.seenAs(event))
+                  .ifPresent(corrections::note));
       for (Corrected one : corrected.values()) {
         String id = one.row.id();
         if (onlyKept.contains(id)
@@ -456,7 +471,7 @@ final class CorrectionJudge {
             && !isOfResources()) {
           own.add(asKept(one));
         } else if (!corrections.wasMet(id)
-            && (!request.isOfSomePatients() || replaced.hasPatientOf(one.original))) {
+            && (!request.isOfSomePatients() || replaced.hasPatientOf(one.original.lastForm()))) {
           own.add(one.row);
           noteLeft(one, finder);
           if (isRenumbered.test(one.original.table())
@@ -465,7 +480,11 @@ final class CorrectionJudge {
           }
         } else if (mayBeCopied(one.original)) {
           own.add(
-              new LeftRow(request.site(), id, List.of(Suspects.keyOfCopy(one.original)), false));
+              new LeftRow(
+                  request.site(),
+                  id,
+                  one.original.forms().map(Suspects::keyOfCopy).toList(),
+                  false));
         }
       }
     }

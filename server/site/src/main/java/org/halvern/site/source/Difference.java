@@ -32,6 +32,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.HeapShare;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.UnloadedRows;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -129,6 +130,7 @@ public final class Difference implements Closeable {
         var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
       KeptTables.requireFollows(request, stored);
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
+      stopIfIdsAreForgotten(shared.unloaded());
       gone = stored.new Marks();
       storedBytes = shared::heapBytes;
       charge();
@@ -155,6 +157,18 @@ public final class Difference implements Closeable {
 
     added.finish();
     removed.finish();
+  }
+
+  private void stopIfIdsAreForgotten(UnloadedRows unloaded) {
+    if (request.isDataSet()
+        && request.source().getForgotIds()
+        && !unloaded.lastUnloads().containsKey(request.name())) {
+      request.stop(
+          ("site %s has erased this source, and could not keep its events' ids. A correction from"
+                  + " an export of that time could now miss its event, or hit another. Discard those"
+                  + " exports, and give --yes")
+              .formatted(request.site()));
+    }
   }
 
   private void removeWhatGoes(BatchComparison.Shared shared) throws IOException {
@@ -257,6 +271,7 @@ public final class Difference implements Closeable {
         .setHasVisits(addsVisits)
         .setRevisesCorrections(revisesCorrections)
         .setChangesIds(findings.changesIds)
+        .setCorrectsUnloaded(findings.correctsUnloaded)
         .addAllReliedOn(findings.reliedOn)
         .addAllCorrected(findings.corrected)
         .addAllHeld(findings.held);

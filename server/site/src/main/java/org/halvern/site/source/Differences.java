@@ -21,6 +21,8 @@ final class Differences {
   /** Whether a stored event gets another id, or changes under its id. */
   boolean changesIds;
 
+  boolean correctsUnloaded;
+
   /** Live events that the source has and keeps, by table. */
   final ObjectLongHashMap<String> keptByTable = new ObjectLongHashMap<>();
 
@@ -70,6 +72,7 @@ final class Differences {
     events += more.events;
     outranked += more.outranked;
     changesIds |= more.changesIds;
+    correctsUnloaded |= more.correctsUnloaded;
     addAll(keptByTable, more.keptByTable);
     addAll(newByTable, more.newByTable);
     addAll(newBySystem, more.newBySystem);

@@ -178,7 +178,7 @@ public final class LoadRequest {
     return order.insteadOf().isEmpty() ? change : change.addEmptied(order.insteadOf());
   }
 
-  Source source() {
+  public Source source() {
     return sources.getOrDefault(name, Source.getDefaultInstance());
   }
 

@@ -26,6 +26,7 @@ import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.site.state.UnloadedRows;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 

@@ -8,6 +8,7 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
 import org.halvern.formats.source.SupersededId;
+import org.halvern.formats.source.UnloadedId;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows.Row;
 import org.jspecify.annotations.Nullable;
@@ -210,14 +211,21 @@ final class StoredResources {
                     row,
                     List.of()))
         .or(() -> batch.findOwnId(SupersededId.rowIdOf(id)).map(trace -> traced(id, trace)))
-        .or(() -> findUnloaded(id));
+        .or(() -> findUnloaded(id))
+        .or(() -> findErased(id));
+  }
+
+  private Optional<Used> findErased(String id) {
+    return request.source().getEmptiedAt() == 0
+        ? Optional.empty()
+        : batch.findOwnId(UnloadedId.rowIdOf(id)).map(trace -> traced(id, trace));
   }
 
   private static Used traced(String id, Row trace) {
     return new Used(id, SupersededId.codeIn(trace.event()), null, List.of());
   }
 
-  /** An unload leaves no traces, but its rows stay until their snapshots have expired. */
+  /** An unloaded source's rows stay until their snapshots have expired. */
   private Optional<Used> findUnloaded(String id) {
     List<Event> forms =
         request.source().getEmptiedAt() == 0 ? List.of() : batch.finder.findFirstRevisions(id);

@@ -11,6 +11,7 @@ import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SupersededId;
+import org.halvern.formats.source.UnloadedId;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
@@ -25,7 +26,7 @@ final class Traces {
   private static final int IDS_PER_FINDER = 2048;
 
   /** A source keeps so many, or as many as it has events. */
-  private static final long ALWAYS_KEPT = 1_000_000;
+  static final long ALWAYS_KEPT = 1_000_000;
 
   private final BatchComparison.Shared shared;
   private final LoadRequest request;
@@ -60,7 +61,7 @@ final class Traces {
   }
 
   static boolean isOne(Event row) {
-    return row.deleted() && isIn(row.details());
+    return row.deleted() && (isIn(row.details()) || UnloadedId.isIn(row.details()));
   }
 
   private static boolean isIn(Details details) {
@@ -88,8 +89,8 @@ final class Traces {
   }
 
   /**
-   * An unload leaves no traces, since it is to be erased. So the load that brings its patients back
-   * leaves them, and the first load of another source may be that one.
+   * An unload leaves only bare ids, since it is to be erased. So the load that brings its patients
+   * back leaves the traces, and the first load of another source may be that one.
    */
   private void followUnload(String source, long stamp, Differences findings) {
     boolean isOwn = source.equals(request.name());

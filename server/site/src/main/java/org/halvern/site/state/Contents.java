@@ -18,6 +18,7 @@ import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
 import org.halvern.ledger.wire.Note;
 import org.halvern.ledger.wire.Outcome;
+import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.UnknownFormatException;
 import org.halvern.model.Withdrawals;
@@ -84,7 +85,14 @@ public final class Contents {
     this.finished = new FinishedChanges(sources, saved.getFinished());
     this.loads = new StagedLoads(folder, store, sources, finished);
     this.writes =
-        new WriteApplier(store, facts, sources, finished, loads, saved.getRefusedNoncesList());
+        new WriteApplier(
+            store,
+            facts,
+            sources,
+            finished,
+            loads,
+            this::expiredBefore,
+            saved.getRefusedNoncesList());
     this.checkpointFormat = Math.max(Commands.FIFTH_FORMAT, saved.getFormat());
     this.expiredBefore = saved.getExpiredBefore();
     this.reportable =
@@ -171,7 +179,13 @@ public final class Contents {
     long last = lastStampOf(version).orElseThrow();
     List<Long> hidden = new ArrayList<>(facts.hiddenIn(version));
     LongStream.range(version.position() + 1, last).forEach(hidden::add);
-    return store.view(last, hidden);
+    StoreView view = store.view(last, hidden);
+    if (version.position() < expiredBefore) {
+      // The store has checked only the share's stamp.
+      view.close();
+      throw new Refusal(Refusal.Kind.EXPIRED, "this snapshot has expired; run the query afresh");
+    }
+    return view;
   }
 
   /** False until this replica has adopted the share of a dealt load that the version releases. */

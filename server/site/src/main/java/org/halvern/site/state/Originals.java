@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
@@ -27,18 +28,21 @@ import org.halvern.storage.NewestRows.Row;
  * @param sources those that have an event corrected
  * @param conflicts the stored events that a merge has raised past a revision of the write
  * @param objections why it is refused, if a load has dropped or changed one of its events
+ * @param unloadedIds those of the unloaded rows that it corrects
  */
 record Originals(
     List<Event> rows,
     Set<String> sources,
     List<BatchOutcome.Conflict> conflicts,
-    List<String> objections) {
-  static final Originals NONE = new Originals(List.of(), Set.of(), List.of(), List.of());
+    List<String> objections,
+    List<String> unloadedIds) {
+  static final Originals NONE = new Originals(List.of(), Set.of(), List.of(), List.of(), List.of());
 
   /**
    * @param format that of the write's entry
    */
-  static Originals of(List<Event> write, EventStore store, int format) {
+  static Originals of(
+      List<Event> write, EventStore store, Supplier<UnloadedRows> unloaded, int format) {
     // By their places, since a heavy batch fits in the heap only while its events are packed.
     Map<String, Integer> highest = new LinkedHashMap<>();
     BinaryOperator<Integer> higher =
@@ -54,7 +58,12 @@ record Originals(
       return NONE;
     }
     var found =
-        new Originals(new ArrayList<>(), new TreeSet<>(), new ArrayList<>(), new ArrayList<>());
+        new Originals(
+            new ArrayList<>(),
+            new TreeSet<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       highest.forEach(
@@ -63,14 +72,21 @@ record Originals(
                   .find(id)
                   .ifPresentOrElse(
                       row -> found.note(write.get(place), row.event(), finder, format),
-                      () -> found.noteUnknown(write.get(place), finder)));
+                      () -> found.noteUnknown(write.get(place), finder, unloaded, format)));
     }
     return found;
   }
 
-  private void noteUnknown(Event sent, NewestRows.Finder finder) {
+  private void noteUnknown(
+      Event sent, NewestRows.Finder finder, Supplier<UnloadedRows> unloaded, int format) {
     SupersededId.objectionTo(sent, id -> !finder.findWithWaiting(id).isEmpty())
         .ifPresent(objections::add);
+    if (format > Commands.FIFTH_FORMAT && SupersededId.mayNameOne(sent)) {
+      unloaded.get().objectionTo(sent, finder).ifPresent(objections::add);
+      if (unloaded.get().isCorrectedBy(sent, finder)) {
+        unloadedIds.add(sent.id());
+      }
+    }
   }
 
   private void note(Event sent, Event old, NewestRows.Finder finder, int format) {

@@ -28,6 +28,7 @@ public final class Sources {
   private volatile long emptiedThrough;
   private volatile long readAgainAt;
   private long namesErasedAt;
+  private long unloadedCorrectedAt;
 
   Sources(SourcesState saved) {
     sources = new ConcurrentHashMap<>(saved.getSourcesMap());
@@ -36,6 +37,7 @@ public final class Sources {
     namesErasedAt = saved.getNamesErasedAt();
     emptiedThrough = saved.getEmptiedThrough();
     readAgainAt = saved.getReadAgainAt();
+    unloadedCorrectedAt = saved.getUnloadedCorrectedAt();
   }
 
   public static SourceRows rowsOf(String source) {
@@ -131,6 +133,13 @@ public final class Sources {
       return Optional.of(
           WriteApplier.tryAgain("an event was corrected while the load ran; send it again"));
     }
+    // Unloaded rows may come again under any name.
+    if (change.getJudgesFields()
+        && ((change.getKeptChange() != 0 && unloadedCorrectedAt > comparedAt)
+            || (change.getCorrectsUnloaded() && !loadedDuring(change).isEmpty()))) {
+      return Optional.of(
+          WriteApplier.tryAgain("an unloaded event was corrected while a load ran; send it again"));
+    }
     if (change.getCorrectedList().stream()
         .anyMatch(name -> get(name).getIdsChangedAt() > comparedAt)) {
       return Optional.of(
@@ -179,8 +188,14 @@ public final class Sources {
     }
     merges.noteAdopted(change);
     noteCorrected(stamp, change.getCorrectedList());
+    if (change.getJudgesFields() && change.getCorrectsUnloaded()) {
+      noteUnloadedCorrected(stamp);
+    }
     noteHeld(stamp, change.getHeldList());
     String name = change.getSource();
+    if (change.getForgetsIds()) {
+      sources.put(name, get(name).toBuilder().setForgotIds(true).build());
+    }
     if (!name.isEmpty() && !change.getEmptiedList().contains(name)) {
       Source.Builder source =
           get(name).toBuilder()
@@ -189,6 +204,8 @@ public final class Sources {
               .setBesideLegacy(change.getBesideLegacy())
               .setKeptChange(change.getKeptChange())
               .setIsShare(change.getIsShare())
+              .setLosses(change.getLosses())
+              .clearForgotIds()
               .clearDealtTo()
               .clearUnkeptTables()
               .addAllUnkeptTables(change.getUnkeptTablesList())
@@ -227,6 +244,10 @@ public final class Sources {
     names.forEach(name -> sources.put(name, get(name).toBuilder().setHeldAt(stamp).build()));
   }
 
+  void noteUnloadedCorrected(long stamp) {
+    unloadedCorrectedAt = stamp;
+  }
+
   void noteCorrected(long stamp, Collection<String> names) {
     names.forEach(name -> sources.put(name, get(name).toBuilder().setCorrectedAt(stamp).build()));
   }
@@ -259,6 +280,7 @@ public final class Sources {
             .setIds(keepsIds ? before.getIds() : PatientIdsChoice.PATIENT_IDS_UNSAID)
             .setIsShare(before.getIsShare()) // The other sites may still have theirs.
             .addAllDealtTo(before.getDealtToList())
+            .setLosses(before.getLosses())
             .addAllFormerNames(before.getFormerNamesList());
     // A replica that is behind still needs the last erasure that was logged, but none before it.
     long logged = lastEmptiedBy(before, emptiedThrough);
@@ -291,6 +313,7 @@ public final class Sources {
         .setErasedAt(erasedAt)
         .setNamesErasedAt(namesErasedAt)
         .setReadAgainAt(readAgainAt)
+        .setUnloadedCorrectedAt(unloadedCorrectedAt)
         .setEmptiedThrough(emptiedThrough)
         .build();
   }

@@ -57,7 +57,7 @@ public final class Suspects {
   public static LeftRow leftRow(String site, Original row, Event correction, boolean isOfResource) {
     Stream<String> keys =
         isOfResource && isCodeOfStay(row.code())
-            ? Stream.of(keyInStay(row))
+            ? row.forms().map(Suspects::keyInStay)
             : formsOf(row, correction)
                 .flatMap(form -> isOfResource ? keysOfCode(form) : LeftRow.keysOf(form).stream());
     return new LeftRow(site, row.id(), keys.distinct().toList(), false);
@@ -84,8 +84,8 @@ public final class Suspects {
   /** The extract may come to say what the correction does. */
   private static Stream<Original> formsOf(Original row, Event correction) {
     return correction.deleted()
-        ? Stream.of(row)
-        : Stream.of(row, Original.of(row.id(), correction));
+        ? row.forms()
+        : Stream.concat(row.forms(), Stream.of(Original.of(row.id(), correction)));
   }
 
   private static Stream<String> keysOfCode(Original row) {

@@ -2,6 +2,7 @@ package org.halvern.site.state;
 
 import static org.halvern.ledger.wire.Outcome.State.RELEASED;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -32,6 +34,7 @@ final class WriteApplier {
   private final Sources sources;
   private final FinishedChanges finished;
   private final StagedLoads loads;
+  private final LongSupplier expiredBefore;
 
   /** The last entry in which a write stored rows that are no events, and so are not counted. */
   private long lastBookkeeping;
@@ -42,7 +45,9 @@ final class WriteApplier {
       Sources sources,
       FinishedChanges finished,
       StagedLoads loads,
+      LongSupplier expiredBefore,
       List<Long> refusedNonces) {
+    this.expiredBefore = expiredBefore;
     this.sources = sources;
     this.finished = finished;
     this.loads = loads;
@@ -190,21 +195,30 @@ final class WriteApplier {
     return verdict;
   }
 
+  private UnloadedRows unloadedRows() {
+    return new UnloadedRows(sources.all(), stamp -> stamp > expiredBefore.getAsLong());
+  }
+
   private Verdict saveWithOriginals(
       long stamp, int format, List<Event> events, Function<List<Event>, Verdict> save) {
     Originals originals =
-        format <= Commands.SECOND_FORMAT ? Originals.NONE : Originals.of(events, store, format);
+        format <= Commands.SECOND_FORMAT
+            ? Originals.NONE
+            : Originals.of(events, store, Suppliers.memoize(this::unloadedRows), format);
     if (!originals.conflicts().isEmpty()) {
       return verdict(originals.conflicts().getFirst());
     } else if (!originals.objections().isEmpty()) {
       return Verdict.newBuilder().setConflict(originals.objections().getFirst()).build();
-    } else if (originals.sources().isEmpty()) {
+    } else if (originals.sources().isEmpty() && originals.unloadedIds().isEmpty()) {
       return save.apply(events);
     }
     events.addAll(originals.rows());
     Verdict verdict = save.apply(events);
     if (!verdict.hasConflict()) {
       sources.noteCorrected(stamp, originals.sources());
+      if (!originals.unloadedIds().isEmpty()) {
+        sources.noteUnloadedCorrected(stamp);
+      }
       lastBookkeeping = stamp;
     }
     return verdict.hasStored()

@@ -26,6 +26,7 @@ import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceCorrections;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.UnloadedId;
 import org.halvern.model.Background;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
@@ -48,6 +49,7 @@ import org.halvern.site.source.LoadedMerges;
 import org.halvern.site.source.LocalIds;
 import org.halvern.site.source.SourceLineage;
 import org.halvern.site.source.StoredCorrections;
+import org.halvern.site.source.UnloadedIds;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
@@ -58,6 +60,7 @@ import org.halvern.storage.EventStore;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientNumbers;
+import org.halvern.storage.SourceRows;
 import org.halvern.storage.StoreOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,16 +149,28 @@ public final class BulkLoader {
     catchUp();
     try (NewestRows rows = state.contents().store().newestRows()) {
       return rows.sources().stream()
+          .filter(name -> hasMoreThanIds(name, rows))
           .map(SourceNames::shown)
           .filter(name -> !name.isEmpty())
           .collect(Collectors.toCollection(TreeSet::new));
     }
   }
 
+  private boolean hasMoreThanIds(String name, NewestRows rows) {
+    Source source = state.contents().sources().get(name);
+    return source.getEmptiedAt() == 0
+        || rows.mayHave(SourceRows.named(name).where(row -> !UnloadedId.isIn(row)));
+  }
+
   /** A source as it stands, with all that was acknowledged before now. */
   public Source source(String name) {
     catchUp();
     return state.contents().sources().get(name);
+  }
+
+  /** How often a loss of the site was accepted. */
+  public int losses() {
+    return state.contents().progress().enrolment().getLosses();
   }
 
   public boolean hasCorrections() {
@@ -283,6 +298,10 @@ public final class BulkLoader {
                   .change()
                   .setId(asked.getId())
                   .setAddedTo(asked.getAddedTo())
+                  .setLosses(
+                      request.order().kind() == LoadOrder.Kind.EVENTS
+                          ? request.source().getLosses()
+                          : losses())
                   .setJudgesFields(log.replica().hasSwitched())
                   .setGeneration(asked.getGeneration())
                   .setComparedAt(appliedPosition());
@@ -416,6 +435,7 @@ public final class BulkLoader {
     return inScratchFolder(
         folder -> {
           var handOver = new HandOver();
+          SourceChange.Builder withHolders = change.toBuilder();
           try (BulkWriter staying = newWriter(folder);
               NewestRows stored = state.contents().store().newestRows()) {
             List<String> emptied = change.getEmptiedList();
@@ -423,10 +443,13 @@ public final class BulkLoader {
                 stored, row -> emptied.contains(row.event().details().source()), staying::add);
             if (name.equals(SourceNames.LEGACY)) {
               handOver.spareOwnIdsAmongLegacy(stored, staying::add);
+            } else {
+              boolean keepsAll = leaveIds(new UnloadedIds(stored, emptied), name, staying);
+              withHolders.setForgetsIds(
+                  !keepsAll || state.contents().sources().get(name).getForgotIds());
             }
             staying.finish();
           }
-          SourceChange.Builder withHolders = change.toBuilder();
           handOver.describeIn(withHolders);
           List<Path> files = Folders.list(folder.resolve(FILES));
           if (extent == Extent.SAVE) {
@@ -439,6 +462,19 @@ public final class BulkLoader {
               new LoadReport(0, 0, 0, 0, 0, remarks, List.of()),
               new LoadOutcome.Pending(id, List.of(), List.of()));
         });
+  }
+
+  /** False if there is no room for them, since an unload is how a full site gets some. */
+  private boolean leaveIds(UnloadedIds ids, String source, BulkWriter staying) {
+    long count = ids.count();
+    boolean fits =
+        log.replica().hasSwitched()
+            && count <= UnloadedIds.MOST
+            && limit.hasRoom(state.contents().store().stats(), count);
+    if (fits) {
+      ids.leave(source, staying::add);
+    }
+    return fits || count == 0;
   }
 
   private static SourceChange.Builder changeOf(ChangeRequest asked) {

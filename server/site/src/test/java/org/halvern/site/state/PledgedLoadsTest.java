@@ -1,6 +1,7 @@
 package org.halvern.site.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.ledger.wire.Outcome.State.DROPPED;
 import static org.halvern.ledger.wire.Outcome.State.RELEASED;
 import static org.halvern.site.Events.event;
@@ -62,6 +63,8 @@ class PledgedLoadsTest extends AppliedEntries {
     assertThat(idsAt(adopted - 1)).containsExactly("early", "late", "old");
     assertThat(idsAt(adopted)).containsExactly("early", "late", "new");
     assertThat(state.contents().notes().rowsWaitingAt(early)).isEqualTo(2);
+    apply(Command.newBuilder().setExpireBefore(early + 1));
+    assertThatThrownBy(() -> idsAt(early, pledged)).hasMessageContaining("expired");
   }
 
   @Test

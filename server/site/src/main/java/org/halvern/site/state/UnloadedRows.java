@@ -1,0 +1,91 @@
+package org.halvern.site.state;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.UnloadedId;
+import org.halvern.model.Event;
+import org.halvern.site.proto.Source;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
+
+/**
+ * What sources held when they were unloaded, so that a reload is judged as a refresh would be. All
+ * of it is there until the older snapshots expire. Safe for many threads.
+ */
+public final class UnloadedRows {
+  private final Map<String, Long> lastUnloads = new TreeMap<>();
+
+  /** The newest first. */
+  private final List<Long> stamps;
+
+  /**
+   * @param isKept whether the site has all rows that were removed at a stamp
+   */
+  public UnloadedRows(Map<String, Source> sources, LongPredicate isKept) {
+    var all = new TreeSet<Long>(Comparator.reverseOrder());
+    sources.forEach(
+        (name, source) -> {
+          for (long stamp : source.getEraseAtList()) {
+            // Only an unload empties a source's corrections.
+            if (name.equals(SourceNames.correctionsOf(name)) && isKept.test(stamp)) {
+              all.add(stamp);
+              lastUnloads.merge(SourceNames.shown(name), stamp, Math::max);
+            }
+          }
+        });
+    stamps = List.copyOf(all);
+  }
+
+  /** Their stamps, by the sources' names. */
+  public Map<String, Long> lastUnloads() {
+    return lastUnloads;
+  }
+
+  public Optional<Row> find(NewestRows.Finder finder, String id) {
+    return stamps.isEmpty()
+        ? Optional.empty()
+        : stamps.stream().flatMap(stamp -> finder.findRemovedAt(stamp, id).stream()).findFirst();
+  }
+
+  /** For an event whose id is not stored: whether a reload must know of it. */
+  public boolean isCorrectedBy(Event sent, NewestRows.Finder finder) {
+    return mayCorrectOne(sent) && find(finder, sent.id()).isPresent();
+  }
+
+  /** Why a correction must be refused, if its row is erased. No reload could recognize that. */
+  public Optional<String> objectionTo(Event sent, NewestRows.Finder finder) {
+    return mayCorrectOne(sent)
+            && finder.find(UnloadedId.rowIdOf(sent.id())).isPresent()
+            && finder.findWithWaiting(sent.id()).isEmpty()
+            && !isCorrectedBy(sent, finder)
+        ? Optional.of(
+            "the event %s was unloaded with its data set; load that, and make the correction from a new export"
+                .formatted(sent.id()))
+        : Optional.empty();
+  }
+
+  private static boolean mayCorrectOne(Event sent) {
+    return sent.revision() > 1 && CorrectedIds.mayBeOfDataSet(sent.id());
+  }
+
+  /** A correction that came after the unload got none, but then its row was still there. */
+  public Optional<Original> originalOf(NewestRows.Finder finder, String id) {
+    return find(finder, Original.rowIdOf(id))
+        .map(Row::event)
+        .flatMap(Original::in)
+        .or(
+            () ->
+                find(finder, id)
+                    .map(Row::event)
+                    .filter(row -> Original.isDue(row) || Original.isOfExtract(row))
+                    .map(RowFields::originalOf));
+  }
+}

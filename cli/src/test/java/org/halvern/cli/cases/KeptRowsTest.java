@@ -360,6 +360,17 @@ final class KeptRowsTest {
     aDeltaNeedsTheMarkAfterALoadWith("--decimal", "comma");
   }
 
+  @Test
+  void soDoesAnEarlierTextThatMayHaveADecimalComma() throws IOException {
+    load(writtenResult("1,p1,7,2024-01-05,,\"120,5\"")).succeeded();
+    load(writtenResult("3,p3,7,2024-01-05,4,"), "--add").succeeded();
+    Path delta = writtenResult("2,p2,7,2024-01-05,,\">1,250\"");
+
+    assertThat(load(delta, "--add").err()).contains("--decimal");
+    load(delta, "--add", "--decimal", "comma").succeeded();
+    assertThat(sites.with("OMOP:7")).contains("p2 1.25");
+  }
+
   private void aDeltaNeedsTheMarkAfterALoadWith(Object... options) throws IOException {
     load(writtenResult("1,p1,7,2024-01-05,\"12.000,5\","), options).succeeded();
     Path delta = writtenResult("2,p2,7,2024-01-05,,>10.000");

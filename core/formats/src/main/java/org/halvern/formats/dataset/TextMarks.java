@@ -23,6 +23,7 @@ public final class TextMarks {
   private static final String SETTLED = "decimal mark of texts";
   private static final String SEEN = "texts with the decimal mark ";
   private static final String SHOWN = "cells or options with the decimal mark ";
+  private static final String COMMA_OR_LIST = "texts with a decimal comma or a list";
   private static final String TWO_READINGS = "texts with two readings";
 
   private static final Pattern NUMBER = Pattern.compile(TextResults.NUMBER);
@@ -172,7 +173,10 @@ public final class TextMarks {
     boolean readsByComma =
         seen.contains(DecimalMark.COMMA)
             || (seen.isEmpty() && presumed.equals(Set.of(DecimalMark.COMMA)));
-    boolean isInDoubt = marks.size() > 1 || (hasCommaOrList && !readsByComma);
+    boolean hadCommaOrList = !intake.kept().isAfresh() && earlier.containsKey(COMMA_OR_LIST);
+    boolean commaObjects = hasCommaOrList || (hadCommaOrList && hasTwoReadings);
+    hasCommaOrList |= hadCommaOrList;
+    boolean isInDoubt = marks.size() > 1 || (commaObjects && !readsByComma);
     if (isInDoubt
         && (hasTwoReadings
             || (settled == null && seen.isEmpty() && earlier.containsKey(TWO_READINGS)))) {
@@ -193,6 +197,7 @@ public final class TextMarks {
 
   void keepIn(Map<String, String> notes) {
     notes.compute(SETTLED, (_, _) -> settled == null ? null : settled.name());
+    notes.compute(COMMA_OR_LIST, (_, _) -> hasCommaOrList ? "yes" : null);
     notes.compute(TWO_READINGS, (_, _) -> hasTwoReadings ? "yes" : null);
     for (DecimalMark mark : DecimalMark.values()) {
       notes.compute(SEEN + mark, (_, _) -> seen.contains(mark) ? "yes" : null);

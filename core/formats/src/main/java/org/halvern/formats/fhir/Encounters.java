@@ -54,7 +54,10 @@ record Encounters(References references, VisitMap visits, Notation notation) {
     if (admitted != null && !usual.contains(VisitKind.OUTPATIENT)) {
       usual = Set.of(VisitKind.INPATIENT);
     }
-    When admission = admitted != null ? admitted.start : endOfEarlier(history, start, end);
+    When admission =
+        admitted != null && admitted.start != null
+            ? admitted.start
+            : endOfEarlier(history, start, end);
     When from = usual.contains(VisitKind.INPATIENT) && admission != null ? admission : start;
     List<String> names = names(encounter);
     String shown = names.getLast().isEmpty() ? names.getFirst() : names.getLast();
@@ -201,7 +204,7 @@ record Encounters(References references, VisitMap visits, Notation notation) {
 
   /**
    * A class that lasts to the encounter's end was changed afterwards, and so dates no admission.
-   * Nor does one that was over before the encounter began.
+   * Nor does one that may have been over when the encounter began.
    */
   private static @Nullable When endOfEarlier(
       List<Phase> history, @Nullable When start, @Nullable When end) {
@@ -209,7 +212,8 @@ record Encounters(References references, VisitMap visits, Notation notation) {
     for (Phase phase : history) {
       if (phase.end != null
           && !phase.kinds.isEmpty()
-          && (start == null || !phase.end.isBefore(start))
+          && !phase.kinds.contains(VisitKind.INPATIENT)
+          && (start == null || start.isBefore(phase.end))
           && (phase.kinds.contains(VisitKind.EMERGENCY) || end == null || phase.end.isBefore(end))
           && (last == null || last.isBefore(phase.end))) {
         last = phase.end;

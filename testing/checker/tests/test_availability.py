@@ -174,3 +174,30 @@ def an_overload_is_blamed_on_a_site(story: Story, planted: bool) -> None:
     story.fault("gray", list(HOSTS), 20)
     story.history.all(Fault)[0].kind = "overload"
     story.ask_without_b(0, 0, [], 0) if planted else story.refuse_query(503)
+
+
+def _ask_the_last_replica(story: Story, restarted: list[str], asks_nobody: bool = True) -> None:
+    story.ask(0, 0)
+    story.now += 10
+    story.fault("down", GROUPS["b"][:2], 60)
+    story.fault("down", restarted, 1)
+    story.now += 15
+    answer = story.ask_without_b(0, 0, [], 0)
+    if asks_nobody:
+        answer.body["withheldSites"] = ["a"]
+        del answer.body["undeterminedCount"]
+
+
+@plants(Planted, "survivor-serves", faults_known=True)
+def the_last_replica_waits_though_half_of_the_sites_ran_on(story: Story, planted: bool) -> None:
+    _ask_the_last_replica(story, GROUPS["ledger"] + ([] if planted else GROUPS["a"]))
+
+
+@plants(Planted, "survivor-serves", faults_known=True)
+def the_last_replica_waits_though_the_ledger_ran_on(story: Story, planted: bool) -> None:
+    _ask_the_last_replica(story, GROUPS["a"] + ([] if planted else GROUPS["ledger"]))
+
+
+@plants(Planted, "survivor-serves", faults_known=True)
+def the_last_replica_waits_though_another_site_is_read(story: Story, planted: bool) -> None:
+    _ask_the_last_replica(story, GROUPS["ledger"] + GROUPS["a"], asks_nobody=not planted)

@@ -200,7 +200,7 @@ class AvailabilityJudge:
             faults = self._outages.touching(self._outages.groups[site], answer.start, answer.end)
             if self._outages.has_majority(site, answer.start, answer.end):
                 yield Finding("hides-a-replica", answer.start, f"{what}, though most of {site} was up")
-            elif self._survivor_has(site, answer):
+            elif self._survivor_has(site, answer) and not self._is_awaited_as_witness(site, answer):
                 yield Finding("survivor-serves", answer.start, f"{what}, though a replica of {site} had that version")
             elif all(fault.effect == "slow" for fault in faults) and seconds < deadline - TRANSIT_SECONDS:
                 yield Finding("waits-for-slow", answer.start, f"{what}, though {site} was only slow")
@@ -227,6 +227,12 @@ class AvailabilityJudge:
             return False
         restarted = {site for site in self._sites if self._outages.may_have_restarted_in_doubt(site, answer.end)}
         return bool(unheard) and 2 * len(unheard | restarted) > len(self._sites)
+
+    def _is_awaited_as_witness(self, site: str, answer: Answer) -> bool:
+        """True if no site was read, and the site's silent replicas may be the last to know of a withdrawal."""
+        unread = {*answer.body["missingSites"], *answer.body.get("withheldSites", [])}
+        away = self._still_away(answer)
+        return set(self._sites_of(answer)) <= unread and site in away and self._may_lack_witnesses(answer, away)
 
     def _may_be_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.start < answer.end

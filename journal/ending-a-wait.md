@@ -16,7 +16,7 @@ These arguments were written before the code.
 | The silent node returns, and proves a loss. | The consent is void at once, and cannot be given. The way out is then a rebuild, after which it can. |
 | The silent site is then retired, and its copy discarded unasked. | `retire-site` and `accept-loss` still ask for their own consent. |
 
-What the admin accepts: if disks did go back, withdrawn patients and revoked tokens return until the silent node does, and a definition's version may be given again.
+What the admin accepts: if disks did go back, withdrawn patients and revoked tokens return until the silent node does. [Definitions still wait](bugs/consent-repeats-a-definition.md).
 
 ## New tokens need no consent
 

@@ -19,7 +19,7 @@ Models that had not written the code left these. None has a test. Those marked *
 
 ## The ledger and disks
 
-- Cutting a site of two replicas to one may end a restarted ledger's wait. A second restart during `dueThrough` may confirm a site early.
+- Cutting a site of two replicas to one may end a restarted ledger's wait.
 - *Seen:* `up` names no way out for a lone ledger node that went back. With one site pledged to a deal and another dead, `status` names only the dead one.
 - `Contents.view` checks expiry at a share's adoption, and not at its version. `SiteLog.withdraw` may log a correction's outcome before a deal's. A user's correction id may begin with `dealt-load:`.
 - A turn that was taken before the ledger switched stays valid, though acts from before then leave no record.

@@ -73,6 +73,22 @@ class RecoveryTest extends ThreeSites {
   }
 
   @Test
+  void aSecondRestartDoesNotConfirmASiteThatHasYetToReport() {
+    a.write();
+    long due = newest(a).position() + 1;
+    ledger.review(review().setAfterRestart(true).addConfirmedSites("a").putDueThrough("a", due));
+
+    restart("b", "c");
+    assertRefused(UNAVAILABLE, a::report);
+    ledger.review(review().addConfirmedSites("a"));
+
+    assertThat(gone(ledger.newest())).containsExactly("a");
+    a.write();
+    ledger.review(review().addConfirmedSites("a"));
+    assertThat(gone(ledger.newest())).isEmpty();
+  }
+
+  @Test
   void afterARestartASiteIsMissingUntilItIsConfirmed() {
     Stream.of(a, b, c).forEach(SiteLog::write);
     Snapshot before = ledger.newest();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Definition;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.StoredToken;
@@ -76,6 +77,24 @@ class StopWaitingTest extends ThreeSites {
     consent();
 
     assertThat(ballot(Withdrawals.Order.HIDE)).isGreaterThan(forgotten);
+  }
+
+  @Test
+  void theConsentGivesNoVersionThatTheSilentSiteMayKnowOf() {
+    Definition.Builder draft = Definition.newBuilder().setName("study").setWho("ada");
+    Path copy = ledger.copy();
+    ledger.call(Command.newBuilder().setSaveDefinition(draft.setQuery("first")));
+    ledger.rollBackTo(copy);
+    cutPower();
+    consent();
+    Command.Builder second = Command.newBuilder().setSaveDefinition(draft.setQuery("second"));
+
+    assertThatThrownBy(() -> ledger.call(second)).hasMessageContaining("rebuild-ledger");
+
+    ledger.restored.addAll(List.of("a", "b"));
+    ledger.rebuild(0);
+    Stream.of(a, b).forEach(SiteLog::write);
+    assertThat(ledger.call(second).getDefinition().getVersion()).isEqualTo(10_001);
   }
 
   @Test

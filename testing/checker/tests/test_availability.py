@@ -186,6 +186,7 @@ def _ask_the_last_replica(story: Story, restarted: list[str], asks_nobody: bool 
     if asks_nobody:
         answer.body["withheldSites"] = ["a"]
         del answer.body["undeterminedCount"]
+        answer.body["canBeFinished"] = True
 
 
 @plants(Planted, "survivor-serves", faults_known=True)

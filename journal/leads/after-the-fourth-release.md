@@ -6,9 +6,6 @@ Models that had not written the code left these. None has a test. Those marked *
 
 - The stops after a restore, a retirement or a lost folder were read by a second model, but not tried by it.
 - Pruning over a million traces of removed ids is untested.
-- *Seen:* an undated FHIR death lands after a stopped order's unused refills. An active order with only a start is no span. A panel's date does not reach its `hasMember`. A DiagnosticReport repeats its result's test on a later day.
-- *Seen:* a Synthea procedure in ICD-9 gets a diagnosis code.
-- *Seen:* a whole export with one of Azure's `soft-deleted` resources stops `--replace` as a delta. MEDS takes `N/A` and `value_[1.0,2.0)` at a code's end for units, and its undated discharge leaves a stay open. `SparkLogs` ignores Databricks's list `added`.
 
 ## Withdrawals
 

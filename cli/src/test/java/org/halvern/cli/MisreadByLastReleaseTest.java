@@ -51,7 +51,7 @@ class MisreadByLastReleaseTest {
             .contains("ADT:discharge");
         load = load(source, isDelta, "--yes");
       } else if (source.equals("fhir") && isDelta) {
-        load.succeeded();
+        assertThat(load.expect(2).err()).contains("extensions", "--replace");
         load = KeptFolder.reload(cluster, source);
       }
       load.succeeded();

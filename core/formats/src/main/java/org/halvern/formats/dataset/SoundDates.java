@@ -52,7 +52,7 @@ final class SoundDates {
         .anyMatch(
             fact ->
                 dates.sound(fact.start) == null
-                    ? fact.mayBePlaceholder || fact.end != null || fact.endAge >= 0
+                    ? fact.role == Role.DEATH || fact.end != null || fact.endAge >= 0
                     : fact.isVisit() && fact.end != null && dates.sound(fact.end) == null);
   }
 
@@ -245,7 +245,7 @@ final class SoundDates {
       if (known.fact.role == Role.DEATH) {
         return null; // Another row tells of this death.
       }
-      date = Math.max(date, (known.end == null ? known.start : known.end).date());
+      date = Math.max(date, lastSignOfLife(known).date());
     }
     When recorded = fallbackOf(fact);
     if (recorded != null) {
@@ -258,6 +258,18 @@ final class SoundDates {
     }
     entry.note("the death has no date, so it is put after all that is known of the patient");
     return new When(date + 1, date, DAY); // After that day's dates alone at any site.
+  }
+
+  /**
+   * An end that was worked out, as from an order's refills, does not show that the patient lived.
+   */
+  private static When lastSignOfLife(Happening known) {
+    boolean isWorkedOut =
+        known.entry.rules == Release.CURRENT
+            && known.fact.end != null
+            && !known.open
+            && known.fact.tags.contains(Tags.WRITTEN_END);
+    return known.end == null || isWorkedOut ? known.start : known.end;
   }
 
   private static void tagStart(Happening happening) {

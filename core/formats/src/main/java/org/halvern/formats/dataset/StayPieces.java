@@ -19,6 +19,10 @@ final class StayPieces {
    * @param lacksWhole whether it is part of a visit that the data set does not have
    */
   record Piece(Happening visit, @Nullable When end, boolean open, boolean lacksWhole) {
+    private boolean namesDestination() {
+      return visit.entry.tags.contains("discharged_to") || visit.fact.tags.contains("disposition");
+    }
+
     private boolean finishes(Piece other) {
       boolean isWard = visit.fact.intensiveCare && !other.visit.fact.intensiveCare;
       if (open || end == null || isWard || lacksWhole) {
@@ -27,6 +31,10 @@ final class StayPieces {
       When known = other.end == null ? other.visit.start : other.end;
       if (known.date() != end.date()) {
         return known.date() < end.date();
+      } else if (namesDestination()
+          && other.visit.start.date() < end.date()
+          && !end.isBefore(known)) {
+        return true;
       }
       // One that lies within the other, as a doctor's claim does, tells nothing new.
       boolean takesOver = visit.start.date() == known.date() || known.isBefore(end);
@@ -78,8 +86,17 @@ final class StayPieces {
 
   /** Whether one says "still a patient" of that day or the day before. */
   boolean goOnInto(When day) {
-    return unfinished.stream()
+    return all.stream()
         .anyMatch(
-            piece -> piece.end != null && day.date() <= piece.end.date() + Times.SECONDS_PER_DAY);
+            piece ->
+                piece.open
+                    && piece.end != null
+                    && day.date() <= piece.end.date() + Times.SECONDS_PER_DAY
+                    && !isDischarged(piece));
+  }
+
+  /** Any other row that ends beside it may be a doctor's claim, which parts no two bills. */
+  private boolean isDischarged(Piece piece) {
+    return all.stream().anyMatch(other -> other.namesDestination() && other.finishes(piece));
   }
 }

@@ -84,9 +84,22 @@ final class StayRows {
             awaitsEnd
                 && fact.end == null
                 && entry.rules == Release.CURRENT
-                && (last == null || IN_TIME.compare(last, new Mark(entry, fact)) <= 0);
+                && (last == null || IN_TIME.compare(last, new Mark(entry, fact)) <= 0)
+                && !endsUndated(entries, entry.visit);
       }
     }
+  }
+
+  /** Whether each admission with this id has a discharge, though one of those has no time. */
+  private static boolean endsUndated(List<Entry> entries, String visit) {
+    List<Fact> facts =
+        entries.stream()
+            .filter(entry -> entry.visit.equals(visit))
+            .flatMap(entry -> entry.facts.stream())
+            .toList();
+    List<Fact> ends = facts.stream().filter(fact -> fact.edge == Edge.END).toList();
+    return ends.stream().anyMatch(end -> end.start == null)
+        && ends.size() >= facts.stream().filter(fact -> fact.edge == Edge.START).count();
   }
 
   private static void pairById(List<Mark> marks) {

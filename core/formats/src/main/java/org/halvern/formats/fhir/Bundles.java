@@ -55,7 +55,7 @@ final class Bundles {
   }
 
   /** Azure's exports mark a deleted resource, and have no file of deletions. */
-  private static boolean isSoftDeleted(JsonNode resource) {
+  static boolean isSoftDeleted(JsonNode resource) {
     for (JsonNode mark : resource.path("meta").path("extension")) {
       if (text(mark.path("url")).endsWith("/deleted-state")
           && text(mark.path("valueString")).equals("soft-deleted")) {

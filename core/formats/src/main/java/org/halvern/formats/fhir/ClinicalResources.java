@@ -185,7 +185,7 @@ record ClinicalResources(References references, Notation notation) {
       tags.put(Tags.WRITTEN_END, end == null ? Tags.NONE : EventTimes.formatDate(end.date()));
       end = last;
     }
-    boolean open = end == null && Double.isNaN(endAge) && goesOn(resource, time);
+    boolean open = end == null && Double.isNaN(endAge) && goesOn(resource, time, course);
     return new Dates(start, end, open, age, endAge, recorded, ofRecord, former, tags);
   }
 
@@ -215,10 +215,13 @@ record ClinicalResources(References references, Notation notation) {
   }
 
   /** A Period with no end, or a condition, is open only if its status says that it goes on. */
-  private static boolean goesOn(JsonNode resource, JsonNode time) {
+  private static boolean goesOn(JsonNode resource, JsonNode time, Course course) {
     return resource.has("clinicalStatus")
         ? GOES_ON.contains(Elements.word(resource.path("clinicalStatus")))
-        : time.has("start") && GOES_ON.contains(text(resource.path("status")));
+        : (time.has("start")
+                || (course.hasOpenPeriod()
+                    && !Elements.type(resource).equals("MedicationDispense")))
+            && GOES_ON.contains(text(resource.path("status")));
   }
 
   /** Adds facts that share one resource's dates and tags. */

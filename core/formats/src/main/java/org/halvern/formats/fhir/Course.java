@@ -41,6 +41,14 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
     return stated != null ? stated : Elements.start(drug.path(Extensions.COURSE), notation);
   }
 
+  /** Whether it states a Period with no end, which in FHIR is one that goes on. */
+  boolean hasOpenPeriod() {
+    return Stream.concat(
+            timings().map(timing -> timing.path("repeat").path("boundsPeriod")),
+            Stream.of(drug.path(Extensions.COURSE)))
+        .anyMatch(period -> period.has("start") && !period.has("end"));
+  }
+
   @Nullable When end() {
     When stated = Elements.lastEnd(timings().toList(), notation);
     return stated != null ? stated : Elements.end(drug.path(Extensions.COURSE), notation);

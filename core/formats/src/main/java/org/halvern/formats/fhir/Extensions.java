@@ -2,14 +2,12 @@ package org.halvern.formats.fhir;
 
 import static org.halvern.formats.fhir.Elements.text;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Turns those of HL7's extensions that date an event, or say that there was none, into elements.
@@ -27,6 +25,9 @@ final class Extensions {
   /** The Duration of the resource's own Period. */
   static final String LENGTH = "(length)";
 
+  /** Marks a resource that is dated only by its distance from another event. */
+  static final String RELATIVE = "(relative)";
+
   private static final Pattern OF_HL7 =
       Pattern.compile(
           "https?://hl7\\.org/fhir/(?:\\d\\.\\d/)?StructureDefinition/([^|]+)(?:\\|.*)?");
@@ -36,17 +37,8 @@ final class Extensions {
       List.of("not-applicable", "not-asked", "unsupported", "NA", "NASK", "NI");
 
   private static final String NOT_PERFORMED = "not-performed";
-  private static final List<JsonPointer> MAY_BE_ABSENT =
-      Stream.of(
-              "/valueQuantity",
-              "/valueQuantity/_value",
-              "/valueCodeableConcept",
-              "/_valueString",
-              "/_effectiveDateTime",
-              "/_performedDateTime",
-              "/_occurrenceDateTime")
-          .map(JsonPointer::compile)
-          .toList();
+  private static final Pattern MAY_BE_ABSENT =
+      Pattern.compile("_?(value|effective|performed|occurrence).*");
 
   private Extensions() {}
 
@@ -67,20 +59,16 @@ final class Extensions {
     return node;
   }
 
-  /** Whether the resource is a diagnosis with no onset, which its asserted date would date. */
-  static boolean mayHaveDated(JsonNode resource) {
-    return List.of("Condition", "AllergyIntolerance").contains(Elements.type(resource))
-        && resource.has("code")
-        && Elements.first(resource, "onsetDateTime", "onsetPeriod", "onsetAge", "onsetRange")
-            .isMissingNode();
-  }
-
   private static void addStart(ObjectNode resource) {
     for (String time : ClinicalResources.timesOf(Elements.type(resource))) {
       JsonNode element =
           resource.has(time) ? resource.path(time).path("_start") : resource.path("_" + time);
       JsonNode range = find(element, "uncertainPeriod", "timing-uncertainDate").path("valuePeriod");
       fill(resource, DATE, Elements.first(range, "start", "end"));
+      if (!resource.path(time).hasNonNull("start")
+          && (isRelative(element) || isRelative(resource.path(time)))) {
+        resource.put(RELATIVE, true);
+      }
     }
     JsonNode dated =
         find(
@@ -131,7 +119,11 @@ final class Extensions {
                     text(coding.path("system")).endsWith("/data-absent-reason")
                         && text(coding.path("code")).equals(NOT_PERFORMED));
     boolean isMarked =
-        MAY_BE_ABSENT.stream().anyMatch(path -> whyAbsent(node.at(path)).equals(NOT_PERFORMED));
+        node.propertyStream()
+            .anyMatch(
+                field ->
+                    isNotPerformed(field.getValue())
+                        && MAY_BE_ABSENT.matcher(field.getKey()).matches());
     if ((isCoded || isMarked) && node instanceof ObjectNode result) {
       result
           .putObject("dataAbsentReason")
@@ -139,6 +131,15 @@ final class Extensions {
           .addObject()
           .put("code", NOT_PERFORMED);
     }
+  }
+
+  private static boolean isNotPerformed(JsonNode element) {
+    return whyAbsent(element).equals(NOT_PERFORMED)
+        || whyAbsent(element.path("_value")).equals(NOT_PERFORMED);
+  }
+
+  private static boolean isRelative(JsonNode element) {
+    return !find(element, "relative-date", "cqf-relativeDateTime").isMissingNode();
   }
 
   private static String whyAbsent(JsonNode element) {

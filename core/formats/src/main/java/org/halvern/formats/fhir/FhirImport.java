@@ -176,7 +176,7 @@ public final class FhirImport {
 
   private void learn() throws IOException {
     Set<String> types = new HashSet<>(References.KEPT.keySet());
-    Stream.of("Encounter", "DiagnosticReport")
+    Stream.of("Encounter", "DiagnosticReport", "Observation")
         .filter(type -> survey.needsHelpFrom(type) || kept.hasAny())
         .forEach(types::add);
     types.add("Patient");
@@ -257,7 +257,7 @@ public final class FhirImport {
           if (!converted.lacks().isEmpty() && kept.mayHaveLost(copy)) {
             lacks.noteOfKept(converted.lacks());
           }
-          if (intake.hasOtherRules() && Extensions.mayHaveDated(resource)) {
+          if (intake.hasOtherRules() && !Resources.partsOf(resource).isEmpty()) {
             lacks.noteLostExtensions();
           }
           lacks.noteDeleted(deletedPatientsOf(converted));
@@ -304,9 +304,6 @@ public final class FhirImport {
     Staged staged = kept.isFirst() ? staged(resource, file) : null;
     if (resource.has(Bundles.DELETED) || type.equals(Bundles.TYPE)) {
       return new Read(type, id, resource, staged, List.of(), false, "", List.of());
-    }
-    if (intake.hasOtherRules() && resource.has(Extensions.DATE)) {
-      lacks.noteDateInExtension();
     }
     Converted converted = converted(resources, resource, manifests.time());
     return new Read(
@@ -372,7 +369,7 @@ public final class FhirImport {
   }
 
   private boolean isDelta() {
-    return manifests.isDelta() || survey.hasDeletions();
+    return manifests.isDelta() || survey.listsDeletions();
   }
 
   private void declare() {

@@ -20,7 +20,6 @@ final class Lacks {
 
   private final Set<String> deletedPatients = new HashSet<>();
   private boolean hasLostExtensions;
-  private boolean serverDatesByExtensions;
 
   synchronized void noteDeleted(List<String> patients) {
     deletedPatients.addAll(patients);
@@ -28,10 +27,6 @@ final class Lacks {
 
   synchronized void noteLostExtensions() {
     hasLostExtensions = true;
-  }
-
-  synchronized void noteDateInExtension() {
-    serverDatesByExtensions = true;
   }
 
   synchronized void note(String type, Export export, Place place) {
@@ -62,10 +57,10 @@ final class Lacks {
                   + " or give --yes to keep their events, with no birth or sex")
               .formatted(deletedPatients.size()));
     }
-    if (hasLostExtensions && serverDatesByExtensions) {
+    if (hasLostExtensions) {
       declared.stop(
-          "Release 0.4 kept diagnoses of this source that have no onset, and dropped their extensions, which may have dated them."
-              + " This export has such dates. Send a whole one with --replace, or give --yes to leave those diagnoses as they are");
+          "Release 0.4 kept resources of this source without their extensions, which may date them or say that they did not happen."
+              + " Send one whole export with --replace; later ones may be deltas again. Or give --yes if the server writes no such extensions");
     }
     for (Multiset.Entry<String> type : counts.entrySet()) {
       declared.stop(String.valueOf(stops.get(type.getElement())));

@@ -63,6 +63,15 @@ record References(JsonIndex index, String ownServer) {
     };
   }
 
+  /** The element in which a report or a panel lists its observations. Empty for other types. */
+  static String listOfResults(String type) {
+    return switch (type) {
+      case "DiagnosticReport" -> "result";
+      case "Observation" -> "hasMember";
+      default -> "";
+    };
+  }
+
   static String keyOfDiagnosis(JsonNode diagnosis) {
     FhirReference listed = FhirReference.of(diagnosis.path("condition"));
     return listed.key(listed.mayBe("Condition") ? "Condition" : "Procedure");
@@ -102,14 +111,22 @@ record References(JsonIndex index, String ownServer) {
         }
         putLeast(keys, TextNode.valueOf(Elements.id(resource)));
       }
-      case "DiagnosticReport" -> {
-        JsonNode time = Elements.first(resource, "effectiveDateTime", "effectivePeriod");
+      case "DiagnosticReport", "Observation" -> {
+        putLeast(
+            resource
+                .path("hasMember")
+                .valueStream()
+                .map(member -> "panel of " + FhirReference.of(member).key("Observation"))
+                .toList(),
+            TextNode.valueOf(Elements.id(resource)));
+        JsonNode time =
+            Elements.first(resource, "effectiveDateTime", "effectiveInstant", "effectivePeriod");
         String known = time.isMissingNode() ? "issue of " : "time of ";
         time = time.isMissingNode() ? Elements.first(resource, "issued") : time;
         if (!time.isMissingNode()) {
           putLeast(
               resource
-                  .path("result")
+                  .path(listOfResults(type))
                   .valueStream()
                   .map(result -> known + FhirReference.of(result).key("Observation"))
                   .toList(),
@@ -167,12 +184,23 @@ record References(JsonIndex index, String ownServer) {
 
   /** The time of the report that lists an observation; a missing node if there is none. */
   JsonNode timeOfReport(JsonNode observation) {
-    return index.get("time of Observation/" + Elements.id(observation));
+    return inherited("time", observation);
   }
 
   /** When an undated report that lists an observation was issued; or a missing node. */
   JsonNode issueOfReport(JsonNode observation) {
-    return index.get("issue of Observation/" + Elements.id(observation));
+    return inherited("issue", observation);
+  }
+
+  /** A panel that has no date passes on that of whatever lists it. */
+  private JsonNode inherited(String what, JsonNode observation) {
+    String id = Elements.id(observation);
+    JsonNode found = MissingNode.getInstance();
+    for (int depth = 0; depth < MAX_DEPTH && found.isMissingNode() && !id.isEmpty(); depth++) {
+      found = index.get(what + " of Observation/" + id);
+      id = text(index.get("panel of Observation/" + id));
+    }
+    return found;
   }
 
   /** The id of an encounter's organization, or else the value of its identifier. */

@@ -65,8 +65,11 @@ record Remains(Patients patients) {
     } else if (type.equals("Encounter")) {
       keepAny(resource, "identifier", one -> isUsed.test(Ties.offeredBy(type, one)), needed);
       keepAny(resource, "diagnosis", one -> isUsed.test(Ties.offeredByDiagnosis(one)), needed);
-    } else if (type.equals("DiagnosticReport")
-        && keepAny(resource, "result", one -> isUsed.test(Ties.offeredByResult(one)), needed)) {
+    } else if (keepAny(
+        resource,
+        References.listOfResults(type),
+        one -> isUsed.test(Ties.offeredByResult(one)),
+        needed)) {
       needed.addAll(ClinicalResources.timesOf(type));
       needed.add("issued");
     }

@@ -42,6 +42,10 @@ record Standing(String qualifier, String whyNoEvent) {
       why = "it is an order not to give the drug";
     } else if (why.isEmpty() && wasNotObserved(resource)) {
       why = "its dataAbsentReason says that it was not done";
+    } else if (why.isEmpty()
+        && resource.has(Extensions.RELATIVE)
+        && !resource.has(Extensions.DATE)) {
+      why = "its date is given only as relative to another event";
     }
     return new Standing(qualifier(type, resource, statuses), why);
   }

@@ -30,6 +30,7 @@ final class Survey implements AutoCloseable {
       String type,
       String id,
       boolean deleted,
+      boolean isSoftDeleted,
       FhirReference subject,
       FhirReference visit,
       boolean needsVisit,
@@ -54,6 +55,7 @@ final class Survey implements AutoCloseable {
   private final Map<String, Boolean> hasLastPage = new HashMap<>();
   private final Set<String> deletedPatients = new HashSet<>();
   private boolean hasDeletions;
+  private boolean listsDeletions;
 
   /**
    * @param texts is shown each resource with its results in text, on any thread
@@ -111,6 +113,11 @@ final class Survey implements AutoCloseable {
     return deletedPatients.contains(patient);
   }
 
+  /** Only a delta does. A whole export may have resources that are marked as deleted. */
+  boolean listsDeletions() {
+    return listsDeletions;
+  }
+
   boolean hasDeletions() {
     return hasDeletions;
   }
@@ -128,6 +135,7 @@ final class Survey implements AutoCloseable {
   private void note(FirstPass firstPass, int file) {
     filesOfType.computeIfAbsent(firstPass.type, _ -> new BitSet()).set(file);
     hasDeletions |= firstPass.deleted;
+    listsDeletions |= firstPass.deleted && !firstPass.isSoftDeleted;
     if (!firstPass.deleted) {
       counts.merge(firstPass.type, 1L, Long::sum);
     } else if (firstPass.type.equals("Patient")) {
@@ -144,6 +152,7 @@ final class Survey implements AutoCloseable {
     }
     if (firstPass.needsDate) {
       helpers.add("DiagnosticReport");
+      helpers.add("Observation");
     }
   }
 
@@ -163,6 +172,7 @@ final class Survey implements AutoCloseable {
         type,
         Elements.id(resource),
         resource.has(Bundles.DELETED),
+        Bundles.isSoftDeleted(resource),
         subject,
         visit,
         (mayBeListed && !isResult) || (visit.id().isEmpty() && !visit.isAbsent()),

@@ -138,8 +138,8 @@ final class Ties {
       for (JsonNode diagnosis : resource.path("diagnosis")) {
         names.add(offeredByDiagnosis(diagnosis));
       }
-    } else if (type.equals("DiagnosticReport")) {
-      for (JsonNode result : resource.path("result")) {
+    } else {
+      for (JsonNode result : resource.path(References.listOfResults(type))) {
         names.add(offeredByResult(result));
       }
     }

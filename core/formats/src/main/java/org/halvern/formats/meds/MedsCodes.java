@@ -80,6 +80,9 @@ final class MedsCodes {
           "(?:LAB(?://RESULT)?+|ICU_CHART|SUBJECT_FLUID_OUTPUT|INFUSION//(?:START|END))"
               + "//((?:(?!//).)+)//((?:(?!//).)+)");
 
+  /** What stands in a unit's place for none, or for the bin of a value. */
+  private static final Pattern NO_UNIT = Pattern.compile("N/A|n/a|value_[\\[(].*");
+
   /** MIMIC's outpatient results, such as "Weight (Lbs)". */
   private static final Pattern UNIT_IN_BRACKETS = Pattern.compile(".*\\(([^()]+)\\)");
 
@@ -153,6 +156,9 @@ final class MedsCodes {
     if (parts.size() > 2
         && (parts.getLast().equals(unitInCode) || parts.getLast().equals(UNKNOWN))) {
       parts.removeLast(); // An infusion starts with a rate and ends with an amount.
+    }
+    if (!asOf04 && NO_UNIT.matcher(unitInCode).matches()) {
+      unitInCode = "";
     }
     String thing = standard.isEmpty() ? String.join("//", parts) : String.join(";", standard);
     String concept = standard.isEmpty() ? "" : standard.getFirst();

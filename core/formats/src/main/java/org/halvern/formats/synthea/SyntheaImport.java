@@ -204,8 +204,12 @@ public final class SyntheaImport {
       system = kind.system;
     }
     Fact fact = entry.add(row.when(timeColumn)).until(row.when("stop"));
-    addCode(
-        fact, kind.table.equals("allergies") ? Qualifiers.ALLERGY : "", system, row.key("code"));
+    String code = row.key("code");
+    if (kind.table.equals("procedures")) {
+      addProcedure(fact, system, code);
+    } else {
+      addCode(fact, kind.table.equals("allergies") ? Qualifiers.ALLERGY : "", system, code);
+    }
     if (kind.lasts) {
       openIfUnstopped(row, fact);
     }
@@ -217,6 +221,13 @@ public final class SyntheaImport {
       fact.code(
           qualifier + CodeSystems.code(system, code), "", CodeSystems.formerCode(system, code));
     }
+  }
+
+  private static void addProcedure(Fact fact, String system, String code) {
+    fact.code(
+        Mended.in05(CodeSystems.procedureCode(system, code), () -> CodeSystems.code(system, code)),
+        "",
+        CodeSystems.formerCode(system, code));
   }
 
   private static void openIfUnstopped(Row row, Fact fact) {

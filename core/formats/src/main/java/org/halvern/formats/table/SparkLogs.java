@@ -72,24 +72,29 @@ final class SparkLogs {
     return counts.test(nameOf(file));
   }
 
-  /** Old markers are cleared away, so a job with neither has been committed. */
+  /**
+   * Old markers are cleared away, so a job with neither has been committed. A file that its job's
+   * marker does not list is from a task that failed or ran twice.
+   */
   private static Predicate<String> ofMarkers(Path folder) throws IOException {
     Set<String> names = Files.isReadable(folder) ? namesIn(folder, 1) : Set.of();
     Set<String> removed = new HashSet<>();
+    Set<String> added = new HashSet<>();
     for (String name : names) {
       if (name.startsWith(COMMITTED)) {
         Path marker = folder.resolve(name);
-        parse(Files.readString(marker), marker)
-            .path("removed")
-            .forEach(one -> removed.add(one.asText()));
+        JsonNode lists = parse(Files.readString(marker), marker);
+        lists.path("removed").forEach(one -> removed.add(one.asText()));
+        lists.path("added").forEach(one -> added.add(one.asText()));
       }
     }
     return name -> {
       Matcher job = JOB.matcher(name);
       boolean isPending =
           job.find()
-              && names.contains("_started_" + job.group(1))
-              && !names.contains(COMMITTED + job.group(1));
+              && (names.contains(COMMITTED + job.group(1))
+                  ? !added.contains(name)
+                  : names.contains("_started_" + job.group(1)));
       return !isPending && !removed.contains(name);
     };
   }

@@ -7,3 +7,4 @@
 - **Rejected.** A uniform amount has an upper edge, at which only a cohort with members is refused. An amount fixed by the query can be found by halving.
 - **Cost.** A `counts` token's share of a 1 GiB gateway holds about 500 running or waiting queries. A refusal for one patient with millions of events remains, since the alternative is a wrong count.
 - **Test.** `HeldAnswersTest.theLimitOnMemoryTellsABlurredTokenNoExactSize`.
+- **An unsteady test.** It demands both an answer and a refusal within 200 tries, and once got no refusal. Its text left far more room than the usual ballast takes: none of 40 further tries was refused. With a longer text, 45 of 100 were. Its demand is the same.

@@ -279,7 +279,7 @@ class HeldAnswersTest {
     cluster.gateway("gateway-1").http().alsoAccept((_, _) -> Optional.of(blurred));
     // Its text leaves about as much room as its members and the usual ballast take.
     Map<String, Object> padded =
-        Map.of("query", "\"A\"" + " ".repeat(390_000), "breakdown", true, "timeoutMs", HOUR);
+        Map.of("query", "\"A\"" + " ".repeat(500_000), "breakdown", true, "timeoutMs", HOUR);
     Set<Integer> statuses = new HashSet<>();
     revoked.set(true);
     cluster.token = "blurred";

@@ -5,6 +5,8 @@ Models that had not written the code left these. None has a test. Those marked *
 ## Loading
 
 - The stops after a restore, a retirement or a lost folder were read by a second model, but not tried by it.
+- *Seen:* an event file that was reloaded without `--replace` after `unload` brought a retracted row back. An Encounter that was reclassed from `IMP` to `OBSENC` is still a stay.
+- `--instead-of` seems to drop the old source's traces of superseded ids. No test names the stop for a resource that "may have gained" an event.
 - Pruning over a million traces of removed ids is untested.
 
 ## Withdrawals
@@ -20,6 +22,7 @@ Models that had not written the code left these. None has a test. Those marked *
 - *Seen:* `up` names no way out for a lone ledger node that went back. With one site pledged to a deal and another dead, `status` names only the dead one.
 - `Contents.view` checks expiry at a share's adoption, and not at its version. `SiteLog.withdraw` may log a correction's outcome before a deal's. A user's correction id may begin with `dealt-load:`.
 - A turn that was taken before the ledger switched stays valid, though acts from before then leave no record.
+- *Seen:* a repeated `accept-loss` names neither the lost version nor what to send again.
 - Only one replica holds the mark of a restore.
 - A ledger that its audit trail has filled seems to refuse `archive-audit` and `token revoke` too. A token past its daily limit may still write 2 MB to that trail with each request.
 - An audit entry that is dated in the future may block `archive-audit`. A node named `ca` may overwrite `ca.crt`.

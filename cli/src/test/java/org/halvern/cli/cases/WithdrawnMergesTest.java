@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import org.halvern.cli.Run;
 import org.halvern.client.QueryRequest;
 import org.halvern.node.Deadline;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -414,7 +413,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("called complete")
   void anErasureIsNotCompleteOnceARestoreHasUndoneItsChangeOfIds(@TempDir Path own)
       throws IOException {
     try (var sites = new Hospitals(own)) {
@@ -444,6 +442,34 @@ final class WithdrawnMergesTest {
     assertThat(members()).as("the stranger at b").containsExactly("new");
     run("withdraw", "--undo", "local:a:" + id("new"));
     assertThat(members()).containsExactly("new", "new");
+  }
+
+  @Test
+  void anUndoLeavesTheWithdrawalOfAMergedRecordsFormerName() throws IOException {
+    load(twoRecords(), "--ids", "network").succeeded();
+    load(mergedRecords(), "--ids", "network").succeeded();
+    load(mergedRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+    run("withdraw", id("old"));
+    run("withdraw", "local:a:" + id("new"));
+
+    assertThat(run("withdraw", "--undo", "local:a:" + id("new")).out()).contains("Still hidden");
+    assertThat(members()).isEmpty();
+    run("withdraw", "--undo", id("old"));
+    assertThat(members()).containsExactly("new");
+  }
+
+  @Test
+  void anUndoLeavesTheWithdrawalOfARecordThatARetiredSiteMerged(@TempDir Path own)
+      throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(mergedRecords()).succeeded();
+      sites.run("load", "--site", "b", twoRecords()).succeeded();
+      sites.retire("a");
+      sites.run("withdraw", id("old"), id("new")).succeeded();
+      sites.run("withdraw", "--undo", id("old")).succeeded();
+      Run query = sites.run("query", "--members", "\"LOINC:2823-3\"").succeeded();
+      assertThat(membersIn(query)).isEmpty();
+    }
   }
 
   @Test
@@ -509,7 +535,6 @@ final class WithdrawnMergesTest {
   }
 
   @Test
-  @KnownBug("under the present name")
   void aWithdrawalReachesAChangeOfIdsThatTheLedgerHadForgotten(@TempDir Path own)
       throws IOException, InterruptedException {
     try (var sites = new Hospitals(own, List.of("a", "b", "c"))) {

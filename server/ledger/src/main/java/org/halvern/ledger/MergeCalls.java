@@ -53,7 +53,11 @@ public record MergeCalls(NodeContext node) {
     return shown;
   }
 
+  /** The ledger also follows the site's changes of ids, so it is called even with no pairs. */
   public void carryWithdrawals(List<MergedPair> pairs) {
+    if (pairs.isEmpty()) {
+      var _ = compare(CARRY, pairs);
+    }
     Lists.partition(pairs, PAIRS_PER_CALL).forEach(some -> compare(CARRY, some));
   }
 

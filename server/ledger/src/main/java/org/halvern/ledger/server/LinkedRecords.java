@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import org.halvern.ledger.wire.MergedPairs;
 import org.halvern.ledger.wire.RecordKeys;
 import org.halvern.ledger.wire.WithdrawalsNow;
 import org.halvern.model.Refusal;
+import org.halvern.model.Texts;
 import org.halvern.model.Withdrawals;
 import org.halvern.model.Withdrawals.Entry;
 import org.halvern.model.Withdrawals.Order;
@@ -61,7 +63,7 @@ final class LinkedRecords {
         .handleBlocking(
             MergeCalls.CARRY,
             (pairs, call) -> {
-              carryMissed(call.caller().name(), pairs.getPairsList());
+              carryMissed(call.caller().name(), call.caller().requireSite(), pairs.getPairsList());
               return RecordKeys.getDefaultInstance();
             });
   }
@@ -89,6 +91,24 @@ final class LinkedRecords {
     return new NameSearch(
             sites.machine(), where(records, list, entry -> entry.isHidden() && !entry.isErased()))
         .namesAt(site);
+  }
+
+  /**
+   * The other names of erased patients that a restored site has. The restore may have undone the
+   * change of {@code --ids} by which the erasure reached their events.
+   */
+  List<String> revivedUnderOtherIds(String site, WithdrawalsNow now) {
+    if (now.getErased() == 0) {
+      return List.of();
+    }
+    Withdrawals list = listOf(now);
+    return NameSearch.namesAt(
+        sites.machine(),
+        site,
+        name ->
+            list.hides(name)
+                && in(list, NameSearch.keyOf(name)).isCarried()
+                && in(list, NameSearch.keyOf(Texts.underOtherIds(name, site))).isErased());
   }
 
   /**
@@ -125,7 +145,8 @@ final class LinkedRecords {
 
   /**
    * What an undo of these records would do. By naming a record, the admin says that it is not the
-   * person at the other end of an unsure link, nor one whose erasure could never be undone.
+   * person at the other end of an unsure link, nor one whose erasure could never be undone. The undo
+   * of a record's own withdrawal takes back only that, and denies no unsure link.
    */
   Reached planUndo(Set<ByteString> named) {
     SiteLinks.Found links = sites.around(named);
@@ -136,7 +157,7 @@ final class LinkedRecords {
         pair -> !named.contains(pair.getRecord()) && !named.contains(pair.getSurvivor());
     Set<ByteString> surelyNamed =
         new RecordGraph(Iterables.filter(links.pairs(), pair -> !pair.getUnsure()))
-            .recordsOf(named);
+            .recordsOf(where(named, list, entry -> !entry.withdrewByItself()));
     Predicate<MergedPair> isDenied =
         pair ->
             pair.getUnsure()
@@ -178,10 +199,14 @@ final class LinkedRecords {
     return shown.build();
   }
 
-  /** For the merges that a withdrawal found neither at their site nor in the copy. */
-  private void carryMissed(String who, List<MergedPair> pairs) {
+  /** For the links that a withdrawal found neither at their site nor in the copy. */
+  private void carryMissed(String who, String site, List<MergedPair> merges) {
     WithdrawalsNow now = admin.withdrawals();
     Withdrawals list = listOf(now);
+    sites.catchUp().run();
+    var renamed = BitSet.valueOf(sites.machine().linksOf(site).links().getRenamed().toByteArray());
+    List<MergedPair> pairs = new ArrayList<>(merges);
+    pairs.addAll(NameSearch.renamings(sites.machine(), site, renamed, list::hides));
     Map<Long, List<ByteString>> missed = new HashMap<>();
     for (Set<ByteString> person : new RecordGraph(pairs).all()) {
       long ballot =

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.MergedPair;
@@ -48,28 +49,33 @@ final class NameSearch {
   }
 
   List<String> namesAt(String site) {
+    return keys.isEmpty() ? List.of() : namesAt(machine, site, this::isWanted);
+  }
+
+  static List<String> namesAt(LedgerMachine machine, String site, Predicate<String> isWanted) {
     List<String> found = new ArrayList<>();
-    if (!keys.isEmpty()) {
-      forEachName(
-          site,
+    forEachName(machine, site,
           (name, _) -> {
-            if (isWanted(name)) {
+            if (isWanted.test(name)) {
               found.add(name);
             }
           });
-    }
     return found;
   }
 
   /** Links the site's patients of these ordinals with their other names, where either is wanted. */
   List<MergedPair> renamings(String site, BitSet renamed) {
+    return renamings(machine, site, renamed, this::isWanted);
+  }
+
+  static List<MergedPair> renamings(
+      LedgerMachine machine, String site, BitSet renamed, Predicate<String> isWanted) {
     List<MergedPair> pairs = new ArrayList<>();
     if (!renamed.isEmpty()) {
-      forEachName(
-          site,
+      forEachName(machine, site,
           (name, ordinal) -> {
             String other = Texts.underOtherIds(name, site);
-            if (renamed.get(ordinal) && (isWanted(name) || isWanted(other))) {
+            if (renamed.get(ordinal) && (isWanted.test(name) || isWanted.test(other))) {
               pairs.add(
                   MergedPair.newBuilder()
                       .setRecord(keyOf(name))
@@ -86,9 +92,9 @@ final class NameSearch {
     return quickHashes.contains(Ranges.hash(name.getBytes(UTF_8))) && keys.contains(keyOf(name));
   }
 
-  private void forEachName(String site, ObjIntConsumer<String> action) {
+  private static void forEachName(LedgerMachine machine, String site, ObjIntConsumer<String> action) {
     int ordinal = 0;
-    for (List<byte[]> page = namesFrom(site, 0); !page.isEmpty(); page = namesFrom(site, ordinal)) {
+    for (List<byte[]> page = namesFrom(machine, site, 0); !page.isEmpty(); page = namesFrom(machine, site, ordinal)) {
       for (byte[] name : page) {
         if (!Ranges.isErased(name)) {
           action.accept(Texts.normalName(new String(name, UTF_8)), ordinal);
@@ -98,7 +104,7 @@ final class NameSearch {
     }
   }
 
-  private List<byte[]> namesFrom(String site, int ordinal) {
+  private static List<byte[]> namesFrom(LedgerMachine machine, String site, int ordinal) {
     return PackedNames.unpack(
         machine.read(Command.newBuilder().setSite(site).setReadNames(ordinal).build()).getNames());
   }

@@ -150,7 +150,8 @@ record WithdrawalRoutes(
     Set<String> erasing = new TreeSet<>();
     Set<String> silent = new TreeSet<>();
     // This node's configuration may be older than the ledger's list of sites.
-    admin.overview().getSitesList().stream()
+    var standings = admin.overview().getSitesList();
+    standings.stream()
         .filter(site -> !site.getRetired())
         .map(site -> site.getVersion().getSite())
         .filter(site -> node.cluster().replicas(site).isEmpty())
@@ -181,12 +182,16 @@ record WithdrawalRoutes(
         }
       }
     }
-    List<String> revived =
-        machine.knownSites().stream()
-            .filter(site -> !machine.isRetired(site))
-            .flatMap(site -> linked.revivedAt(site, list).stream())
-            .distinct()
-            .toList();
+    Set<String> revived = new TreeSet<>();
+    for (var standing : standings) {
+      String site = standing.getVersion().getSite();
+      if (!standing.getRetired()) {
+        revived.addAll(linked.revivedAt(site, list));
+        if (standing.getLosses() > 0) {
+          revived.addAll(linked.revivedUnderOtherIds(site, list));
+        }
+      }
+    }
     return reply
         .put("complete", erasing.isEmpty() && silent.isEmpty() && revived.isEmpty())
         .putPOJO("revived", revived)

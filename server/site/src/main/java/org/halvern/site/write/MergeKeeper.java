@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -39,6 +40,9 @@ public final class MergeKeeper {
   private Set<Merge> carriedOver = Set.of();
 
   private long carriedFor;
+
+  /** The ledger finds changes of ids in its copy, so each new copy is carried over too. */
+  private @Nullable Copied carriedWith;
 
   /** A ledger that was rebuilt may have lost its copy, and enrols the site anew. */
   private record Copied(Set<Merge> merges, Set<IdChange> idChanges, Enrolment by) {}
@@ -125,9 +129,12 @@ public final class MergeKeeper {
     }
     Set<Merge> merges = merges();
     long hidden = state.contents().withdrawals().list().id().whoIsHidden();
-    if (hidden != 0 && (hidden != carriedFor || !merges.equals(carriedOver))) {
-      ledger.carryWithdrawals(
-          pairsOf(merges.stream().filter(merge -> !merge.getOverruled())).toList());
+    if (hidden != 0 && (hidden != carriedFor || !merges.equals(carriedOver) || !Objects.equals(copied, carriedWith))) {
+      List<MergedPair> sure = pairsOf(merges.stream().filter(merge -> !merge.getOverruled())).toList();
+      if (!sure.isEmpty() || (copied != null && !copied.idChanges.isEmpty())) {
+        ledger.carryWithdrawals(sure);
+      }
+      carriedWith = copied;
       carriedOver = merges;
     }
     carriedFor = hidden;

@@ -1,0 +1,8 @@
+# An undo overruled another record's withdrawal across an unsure link
+
+- **Found by** a model testing the operator's tools, and by reading for retired sites.
+- **How it showed.** `old` was merged into `new`, and the source changed to local ids. `old` and `local:a:new` withdrew. An undo of the second listed the person.
+- **Cause.** Every undo counted as the admin's word that the record is a stranger to its unsure links.
+- **Fix.** The undo of a record's own withdrawal denies no link.
+- **Cost.** A stranger who had withdrawn too takes a second undo. So a repeated command also shows the record.
+- **Tests.** The two `WithdrawnMergesTest.anUndoLeavesTheWithdrawalOf…`.

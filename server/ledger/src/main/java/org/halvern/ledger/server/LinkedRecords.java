@@ -145,8 +145,8 @@ final class LinkedRecords {
 
   /**
    * What an undo of these records would do. By naming a record, the admin says that it is not the
-   * person at the other end of an unsure link, nor one whose erasure could never be undone. The undo
-   * of a record's own withdrawal takes back only that, and denies no unsure link.
+   * person at the other end of an unsure link, nor one whose erasure could never be undone. The
+   * undo of a record's own withdrawal takes back only that, and denies no unsure link.
    */
   Reached planUndo(Set<ByteString> named) {
     SiteLinks.Found links = sites.around(named);

@@ -54,12 +54,14 @@ final class NameSearch {
 
   static List<String> namesAt(LedgerMachine machine, String site, Predicate<String> isWanted) {
     List<String> found = new ArrayList<>();
-    forEachName(machine, site,
-          (name, _) -> {
-            if (isWanted.test(name)) {
-              found.add(name);
-            }
-          });
+    forEachName(
+        machine,
+        site,
+        (name, _) -> {
+          if (isWanted.test(name)) {
+            found.add(name);
+          }
+        });
     return found;
   }
 
@@ -72,7 +74,9 @@ final class NameSearch {
       LedgerMachine machine, String site, BitSet renamed, Predicate<String> isWanted) {
     List<MergedPair> pairs = new ArrayList<>();
     if (!renamed.isEmpty()) {
-      forEachName(machine, site,
+      forEachName(
+          machine,
+          site,
           (name, ordinal) -> {
             String other = Texts.underOtherIds(name, site);
             if (renamed.get(ordinal) && (isWanted.test(name) || isWanted.test(other))) {
@@ -92,9 +96,12 @@ final class NameSearch {
     return quickHashes.contains(Ranges.hash(name.getBytes(UTF_8))) && keys.contains(keyOf(name));
   }
 
-  private static void forEachName(LedgerMachine machine, String site, ObjIntConsumer<String> action) {
+  private static void forEachName(
+      LedgerMachine machine, String site, ObjIntConsumer<String> action) {
     int ordinal = 0;
-    for (List<byte[]> page = namesFrom(machine, site, 0); !page.isEmpty(); page = namesFrom(machine, site, ordinal)) {
+    for (List<byte[]> page = namesFrom(machine, site, 0);
+        !page.isEmpty();
+        page = namesFrom(machine, site, ordinal)) {
       for (byte[] name : page) {
         if (!Ranges.isErased(name)) {
           action.accept(Texts.normalName(new String(name, UTF_8)), ordinal);

@@ -129,8 +129,12 @@ public final class MergeKeeper {
     }
     Set<Merge> merges = merges();
     long hidden = state.contents().withdrawals().list().id().whoIsHidden();
-    if (hidden != 0 && (hidden != carriedFor || !merges.equals(carriedOver) || !Objects.equals(copied, carriedWith))) {
-      List<MergedPair> sure = pairsOf(merges.stream().filter(merge -> !merge.getOverruled())).toList();
+    if (hidden != 0
+        && (hidden != carriedFor
+            || !merges.equals(carriedOver)
+            || !Objects.equals(copied, carriedWith))) {
+      List<MergedPair> sure =
+          pairsOf(merges.stream().filter(merge -> !merge.getOverruled())).toList();
       if (!sure.isEmpty() || (copied != null && !copied.idChanges.isEmpty())) {
         ledger.carryWithdrawals(sure);
       }

@@ -146,7 +146,7 @@ final class LinkedRecords {
   /**
    * What an undo of these records would do. By naming a record, the admin says that it is not the
    * person at the other end of an unsure link, nor one whose erasure could never be undone. The
-   * undo of a record's own withdrawal takes back only that, and denies no unsure link.
+   * undo of a record's own withdrawal denies only a merge that its site has overruled.
    */
   Reached planUndo(Set<ByteString> named) {
     SiteLinks.Found links = sites.around(named);
@@ -155,14 +155,16 @@ final class LinkedRecords {
     Withdrawals list = others.isEmpty() ? Withdrawals.NONE : listOf(admin.withdrawals());
     Predicate<MergedPair> isOfOthers =
         pair -> !named.contains(pair.getRecord()) && !named.contains(pair.getSurvivor());
-    Set<ByteString> surelyNamed =
-        new RecordGraph(Iterables.filter(links.pairs(), pair -> !pair.getUnsure()))
-            .recordsOf(where(named, list, entry -> !entry.withdrewByItself()));
+    var sure = new RecordGraph(Iterables.filter(links.pairs(), pair -> !pair.getUnsure()));
+    Set<ByteString> surelyNamed = sure.recordsOf(named);
+    Set<ByteString> strangers =
+        sure.recordsOf(where(named, list, entry -> !entry.withdrewByItself()));
     Predicate<MergedPair> isDenied =
-        pair ->
-            pair.getUnsure()
-                && (surelyNamed.contains(pair.getRecord())
-                    || surelyNamed.contains(pair.getSurvivor()));
+        pair -> {
+          Set<ByteString> deniers = links.overruled().contains(pair) ? surelyNamed : strangers;
+          return pair.getUnsure()
+              && (deniers.contains(pair.getRecord()) || deniers.contains(pair.getSurvivor()));
+        };
     Set<ByteString> held =
         Sets.union(
             new RecordGraph(Iterables.filter(links.pairs(), isDenied.negate()::test))

@@ -42,8 +42,9 @@ record SiteLinks(
 
   /**
    * @param unasked the sites that gave no answer, and are not retired
+   * @param overruled the merges that their own site does not vouch for
    */
-  record Found(List<MergedPair> pairs, Set<String> unasked) {}
+  record Found(List<MergedPair> pairs, Set<String> unasked, Set<MergedPair> overruled) {}
 
   /** All merges, and the other names of these people. */
   Found around(Collection<ByteString> records) {
@@ -61,12 +62,17 @@ record SiteLinks(
     List<MergedPair> pairs = new ArrayList<>();
     bySite.forEach((site, links) -> pairs.addAll(mergesOf(site, links)));
     machine.knownSites().forEach(site -> pairs.addAll(machine.mergesLostBy(site)));
+    Set<MergedPair> overruled =
+        bySite.values().stream()
+            .flatMap(links -> links.getPairsList().stream())
+            .filter(MergedPair::getUnsure)
+            .collect(Collectors.toSet());
     Set<ByteString> searched = new HashSet<>();
     while (true) {
       Set<ByteString> fresh =
           Set.copyOf(Sets.difference(new RecordGraph(pairs).recordsOf(records), searched));
       if (!searched.addAll(fresh)) {
-        return new Found(pairs, unasked);
+        return new Found(pairs, unasked, overruled);
       }
       var search = new NameSearch(machine, fresh);
       bySite.forEach(

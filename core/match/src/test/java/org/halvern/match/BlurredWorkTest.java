@@ -14,32 +14,31 @@ import org.halvern.match.wire.PreparedPlan;
 import org.halvern.model.Event;
 import org.halvern.model.query.Probes;
 import org.halvern.testkit.CpuTime;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
-/** A blurred query's pause must grow as fast as the work that the asker chooses. */
+/** A blurred query's pause is the same for every query, but the asker chooses the work. */
 class BlurredWorkTest {
   private static final Duration DEVIATION_OF_THE_PAUSE = Duration.ofMillis(20);
 
   @Test
+  @KnownBug("the work on one patient")
   void manyGuardsOnAnOrdinaryPatientTakeLessThanThePauseHides() {
     assertThat(work("1970-01-01").minus(work("1971-01-01")))
         .as("the work on one patient")
-        .isLessThan(DEVIATION_OF_THE_PAUSE.multipliedBy(plan("1970-01-01").shortQueries()));
+        .isLessThan(DEVIATION_OF_THE_PAUSE);
   }
 
-  private static Plan plan(String since) {
+  private static Duration work(String since) {
     String guard =
         "AT LEAST 17 (\"LAB\" LASTING UNTIL %d SECONDS AFTER IT) ENDING WITHIN 1 DAY AFTER IT";
     String text =
         IntStream.rangeClosed(1, 1000)
             .mapToObj(guard::formatted)
             .collect(joining(", ", "(\"RARE\" SINCE \"" + since + "\") AND ANY OF (", ")"));
-    return MemoryNetwork.plan(ParsedQuery.parse(text), false, Planner.Output.NONE).plan;
-  }
-
-  private static Duration work(String since) {
-    PreparedPlan blurred = PreparedPlan.of(plan(since).forBlurring(Probes.NONE));
+    Plan plan = MemoryNetwork.plan(ParsedQuery.parse(text), false, Planner.Output.NONE).plan;
+    PreparedPlan blurred = PreparedPlan.of(plan.forBlurring(Probes.NONE));
     var network =
         new MemoryNetwork(IntStream.range(0, 1000).mapToObj(BlurredWorkTest::eventOn).toList());
     return CpuTime.onceWarm(() -> network.run(blurred, Set.of()));

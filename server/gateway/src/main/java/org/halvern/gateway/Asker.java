@@ -259,18 +259,8 @@ final class Asker {
     return disclosure().blurs() ? (long) (MEAN_BALLAST_BYTES * BALLAST.nextExponential()) : 0;
   }
 
-  /** It grows with the plan, since the asker chooses how much work one patient takes. */
-  Duration pause(Question question, Duration timeout) {
-    int times = question.shortQueries();
-    Duration needed = Disclosure.LONGEST_PAUSE.multipliedBy(2L * times);
-    if (disclosure().blurs() && times > 1 && timeout.compareTo(needed) < 0) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          "with blurred counts, a query this long pauses at random; give a \"timeoutMs\" of at least "
-              + needed.toMillis()
-              + ", or shorten it");
-    }
-    return disclosure().pause(BALLAST).multipliedBy(times);
+  Duration pause() {
+    return disclosure().pause(BALLAST);
   }
 
   /** Once the query is planned. */

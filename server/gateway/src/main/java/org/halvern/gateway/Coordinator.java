@@ -9,7 +9,6 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -103,14 +102,9 @@ record Coordinator(
             then -> onEarlier(() -> readOn(then, written, memory)));
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
-    pause(attempt, question);
+    // Before the work, or a short time limit would tell how long that takes.
+    Thread.sleep(Comparators.min(asker.pause(), deadline.left()));
     return finishInCommonUnits(attempt, question, memory, abandoned);
-  }
-
-  /** Before the work, or a short time limit would tell how long that takes. */
-  private static void pause(Attempt attempt, Question question) throws InterruptedException {
-    Duration pause = attempt.asker.pause(question, attempt.request.timeout());
-    Thread.sleep(Comparators.min(pause, attempt.deadline.left()));
   }
 
   private static Question plan(
@@ -209,7 +203,6 @@ record Coordinator(
     Attempt attempt =
         begin(request.at(earlier.snapshot().id()), earlier.query().saved(), asker, startNanos);
     Question asked = earlier.question();
-    pause(attempt, asked);
     if (!asker.needsUnitsFor(asked.query())) {
       return finish(attempt, asked, memory, abandoned);
     }

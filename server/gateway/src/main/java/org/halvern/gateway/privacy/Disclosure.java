@@ -32,8 +32,8 @@ public final class Disclosure {
   /** The least multiple of the step that covers the noise and the rounding. */
   private static final int MARGIN = 15;
 
-  /** Far more than a short query's work on one patient of ordinary size takes. */
-  public static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
+  /** Far more than the work on one patient of ordinary size takes. */
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
   /** The bounds of an incomplete answer. Text in place of {@code certain} counts as 0. */
   public record Bounds(Object certain, long undetermined, long most) {}

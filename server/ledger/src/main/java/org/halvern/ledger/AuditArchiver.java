@@ -10,6 +10,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -31,7 +33,38 @@ record AuditArchiver(Ledger ledger, AuditTrail trail) {
 
   /** Up to the first entry that is not before the time. It writes nothing if that is the oldest. */
   void writeOldest(Instant before, OutputStream out) throws IOException {
-    write(entry -> Instant.ofEpochMilli(entry.getTimeMillis()).isBefore(before), out);
+    Instant now = Instant.now();
+    AuditEntry[] guide = {AuditEntry.getDefaultInstance()};
+    write(
+        entry -> {
+          if (timeOf(entry).isBefore(before)) {
+            return true;
+          }
+          // An entry that a wrong clock dated ahead is no younger than those after it.
+          if (guide[0].getNumber() < entry.getNumber()) {
+            guide[0] = firstDatedBy(now, entry);
+          }
+          return timeOf(guide[0]).isBefore(before);
+        },
+        out);
+  }
+
+  /** From the given entry on. If all are dated later, it is the last. */
+  private AuditEntry firstDatedBy(Instant time, AuditEntry from) {
+    AuditEntry found = from;
+    Iterator<AuditEntry> page = Collections.emptyIterator();
+    while (timeOf(found).isAfter(time)) {
+      page = page.hasNext() ? page : after(found.getNumber()).iterator();
+      if (!page.hasNext()) {
+        break;
+      }
+      found = page.next();
+    }
+    return found;
+  }
+
+  private static Instant timeOf(AuditEntry entry) {
+    return Instant.ofEpochMilli(entry.getTimeMillis());
   }
 
   /** Removes the entries up to {@code last}, if that is their hash. A repeat changes nothing. */

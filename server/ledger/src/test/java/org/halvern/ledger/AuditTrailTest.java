@@ -96,6 +96,21 @@ class AuditTrailTest {
         .hasMessageContaining("no blob");
   }
 
+  @Test
+  void anEntryThatAWrongClockDatedAheadGoesWithTheNextOne() throws IOException {
+    for (String year : List.of("2020", "2999", "2999", "2021", "2999", "2023")) {
+      AuditEntry.Builder entry =
+          ledger.audit.entryFor(Act.query("ada", year, List.of())).toBuilder()
+              .setTimeMillis(Instant.parse(year + "-01-01T00:00:00Z").toEpochMilli());
+      ledger.call(Command.newBuilder().setNote(Nothing.getDefaultInstance()).addAudit(entry));
+    }
+    var file = new ByteArrayOutputStream();
+
+    ledger.audit.archiver().writeOldest(Instant.parse("2022-01-01T00:00:00Z"), file);
+
+    assertThat(file.toString(UTF_8).lines()).hasSize(4);
+  }
+
   private String archiveThrough(long last) throws IOException {
     var file = new ByteArrayOutputStream();
     ledger.audit.archiver().writeOldest(Instant.MAX, file);

@@ -38,6 +38,7 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
+import org.halvern.replication.DiskSpace;
 import org.halvern.replication.Replicas;
 import org.halvern.replication.Seating;
 
@@ -49,6 +50,7 @@ public final class LedgerCluster implements AutoCloseable {
   public static final List<String> LEDGERS = List.of("ledger-1", "ledger-2", "ledger-3");
   public static final String GATEWAY = "gateway-1";
 
+  private static final long DISK_BYTES = 1L << 40;
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   /** The one-way delay on connections that the first node made to the second. */
@@ -62,6 +64,9 @@ public final class LedgerCluster implements AutoCloseable {
 
   /** What the sites' logs say of the ledger. */
   volatile Enrolment enrolment = Enrolment.getDefaultInstance();
+
+  /** On each ledger node's disk. */
+  volatile long freeBytes = DISK_BYTES;
 
   private final Path root;
   private final ClusterDirectory shared;
@@ -259,7 +264,7 @@ public final class LedgerCluster implements AutoCloseable {
                 Replicas.bootstrap(node.dataDir());
               }
               contexts.put(name, node);
-              return LedgerNode.start(node, timing);
+              return LedgerNode.start(node, timing, new DiskSpace(DISK_BYTES, () -> freeBytes));
             }
             : node -> {
               LedgerClient client = new LedgerClient(node);

@@ -25,7 +25,6 @@ Models that had not written the code left these. None has a test. Those marked *
 - *Seen:* a repeated `accept-loss` names neither the lost version nor what to send again.
 - Only one replica holds the mark of a restore.
 - A ledger that its audit trail has filled seems to refuse `archive-audit` and `token revoke` too. A token past its daily limit may still write 2 MB to that trail with each request.
-- An audit entry that is dated in the future may block `archive-audit`. A node named `ca` may overwrite `ca.crt`.
 - A large write that trickles in may keep other large writes out.
 
 ## Answers

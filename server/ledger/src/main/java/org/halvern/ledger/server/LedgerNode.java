@@ -40,8 +40,7 @@ public final class LedgerNode {
     return start(node, Timing.PROMISED, space);
   }
 
-  static AutoCloseable start(NodeContext node, Timing timing, DiskSpace space)
-      throws IOException {
+  static AutoCloseable start(NodeContext node, Timing timing, DiskSpace space) throws IOException {
     Path scratch = node.dataDir().resolve("ledger");
     LedgerMachine machine = new LedgerMachine(scratch);
     Continuity continuity = new Continuity(node);

@@ -60,6 +60,31 @@ class SignInOnTwoGatewaysTest {
   }
 
   @Test
+  void signingOutWithAnExpiredTokenEndsATabOnAnotherGateway() throws Exception {
+    try (var issuer = new TestIssuer();
+        var browser = new Browser(downloads)) {
+      trust(issuer);
+      logIn(browser, "gateway-1");
+      String first = browser.driver.getWindowHandle();
+      browser.newTab();
+      logIn(browser, "gateway-2");
+      String expired = issuer.token("main", "ada", TestIssuer.AUDIENCE, -3600, "analysts");
+      browser.intercept(
+          "/v1/sign-in/tokens",
+          "{\"http\": 200, \"accessToken\": \"%s\", \"expiresInMs\": 999999}".formatted(expired));
+      TestIssuer.makeARenewalDue(browser);
+      browser.sees("#show-token", "stopped working");
+
+      browser.click("stopped working");
+      browser.click("Sign out");
+      browser.driver.switchTo().alert().accept();
+
+      browser.driver.switchTo().window(first);
+      browser.sees("#show-token", "Enter a token");
+    }
+  }
+
+  @Test
   void aRenewalMovesToAnotherGateway() throws Exception {
     try (var issuer = new TestIssuer();
         var browser = new Browser(downloads)) {

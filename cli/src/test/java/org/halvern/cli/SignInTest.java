@@ -137,6 +137,7 @@ class SignInTest extends WorkbenchFixture {
     for (String token :
         List.of(
             issuer.token("main", "a", TestIssuer.AUDIENCE, -1, "analysts"),
+            issuer.tokenForTomorrow("a", "analysts"),
             issuer.token("main", "a", "payroll", 3600, "analysts"),
             issuer.token("other", "a", TestIssuer.AUDIENCE, 3600, "analysts"),
             issuer.token("third", "a", TestIssuer.AUDIENCE, 3600, "analysts"),

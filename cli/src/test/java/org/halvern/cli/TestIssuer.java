@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,12 @@ final class TestIssuer implements AutoCloseable {
     return server
         .issueToken(realm, subject, audience, Map.of("groups", List.of(groups)), seconds)
         .serialize();
+  }
+
+  String tokenForTomorrow(String subject, String group) {
+    long start = Instant.now().plus(Duration.ofDays(1)).getEpochSecond();
+    Map<String, Object> claims = Map.of("groups", List.of(group), "nbf", start);
+    return server.issueToken("main", subject, AUDIENCE, claims, 200_000).serialize();
   }
 
   /** Returns once the gateway has this issuer's keys. */

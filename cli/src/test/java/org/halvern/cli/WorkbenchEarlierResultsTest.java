@@ -1,9 +1,12 @@
 package org.halvern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.openqa.selenium.Alert;
+import org.openqa.selenium.Keys;
 
 /** What the page makes of a result once the data, the question or the token has changed. */
 @EnabledIf(
@@ -55,14 +58,36 @@ class WorkbenchEarlierResultsTest extends WorkbenchFixture {
 
   @Test
   void replacingARevokedTokenKeepsTheTypedQuery() {
-    browser.openInANewTab(page, newToken("old", "members"));
-    browser.write(BLEEDS + " -- my draft");
-    CLUSTER.run("token revoke", "old").succeeded();
-    browser.sees("#show-token", "stopped working");
-    browser.click("stopped working");
-    browser.signIn(newToken("next", "members"));
+    replaceARevokedToken("old", "stopped working", "next").accept();
+    browser.sees("#show-token", "Signed in as next");
 
     assertThat(browser.text(".cm-content")).as("the text that was never run").contains("my draft");
+  }
+
+  @Test
+  void theNextPersonGetsNoQueryOfARevokedToken() {
+    replaceARevokedToken("leaver", "Run", "stranger").dismiss();
+    browser.sees("#show-token", "Signed in as stranger");
+
+    assertThat(browser.text("body")).doesNotContain("my draft");
+    assertThat(browser.driver.getCurrentUrl()).doesNotContain("draft");
+    assertThat(CLUSTER.run("audit", "--who", "stranger").succeeded().out()).doesNotContain("draft");
+  }
+
+  /** Opens the token's dialog with a button, and returns the page's question about the query. */
+  private static Alert replaceARevokedToken(String name, String opener, String next) {
+    browser.openInANewTab(page, newToken(name, "members"));
+    browser.write(BLEEDS + " -- my draft");
+    CLUSTER.run("token revoke", name).succeeded();
+    browser.sees("#show-token", "stopped working");
+    browser.click(opener);
+    browser.sees("#token-dialog", "Your token");
+    browser.press(newToken(next, "members"), Keys.ENTER);
+    Browser.eventually(
+        () -> assertThatNoException().isThrownBy(() -> browser.driver.switchTo().alert()));
+    Alert question = browser.driver.switchTo().alert();
+    assertThat(question.getText()).contains(name, next);
+    return question;
   }
 
   @Test

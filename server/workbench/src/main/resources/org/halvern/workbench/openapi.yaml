@@ -1218,7 +1218,7 @@ paths:
               type: object
               required: [accessToken]
               properties:
-                accessToken: {type: string}
+                accessToken: {type: string, description: It may have expired.}
                 end: {type: boolean, default: false, description: Tells this gateway of a sign-out.}
       responses:
         "200":

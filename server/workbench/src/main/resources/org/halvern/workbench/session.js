@@ -141,16 +141,20 @@ export class Session {
     this.#checking.abort();
     this.#checking = new AbortController();
     const { signal } = this.#checking;
+    let holder;
     try {
-      this.holder = await persist(() => identify(secret, signal), signal, onOutage);
+      holder = await persist(() => identify(secret, signal), signal, onOutage);
     } catch (thrown) {
       if (!signal.aborted) onRefused(asRefusal(thrown));
       return;
     }
-    const { name } = this.holder;
+    const { name } = holder;
     const last = lastName() ?? name;
-    // Unlike a person, a dead token never comes back for its query, which is on the screen anyway.
-    takesOver ||= !token.get() && !last.startsWith("oidc:");
+    // Unlike a person, a dead token never comes back for its query.
+    if (last !== name && !token.get() && !last.startsWith("oidc:")) {
+      takesOver ||= await isSamePerson(last, name);
+    }
+    this.holder = holder;
     token.set(secret);
     sessionStorage.setItem(NAME_KEY, name);
     if (last !== name) return this.#leave({ name: takesOver ? name : last, takesOver });
@@ -203,6 +207,19 @@ export class Session {
     this.#label.textContent = text;
     this.#label.className = className;
   }
+}
+
+/**
+ * The network knows tokens and not people, so only whoever is at the page can tell.
+ * @param {string} last
+ * @param {string} next
+ */
+async function isSamePerson(last, next) {
+  // A hidden tab's question would be dismissed unseen.
+  if (document.hidden) {
+    await new Promise((shown) => addEventListener("visibilitychange", shown, { once: true }));
+  }
+  return confirm(`Was the token ${last} yours? OK keeps its query for ${next}. Cancel drops it.`);
 }
 
 function lastName() {

@@ -15,7 +15,7 @@ const otherTabs = new BroadcastChannel(SIGNED_OUT_KEY);
 const ENDING_KEY = "halvern.ending";
 const NEWS_MILLIS = 4000;
 
-/** @typedef {{refreshToken?: string, renewAt: number, shownName?: string, signOutUrl?: string}} Grant */
+/** @typedef {{accessToken?: string, refreshToken?: string, renewAt: number, shownName?: string, signOutUrl?: string}} Grant */
 
 /** Taken as this module loads, so that the rest of the page sees the link that it was left at. */
 const arrival = takeArrival();
@@ -81,15 +81,20 @@ export async function redeemCode() {
 }
 
 /** @param {{accessToken: string, expiresInMs: number}} reply */
-function keep({ accessToken, expiresInMs, ...rest }) {
+function keep({ expiresInMs, ...rest }) {
   const renewAt = Date.now() + expiresInMs / 2;
   sessionStorage.setItem(GRANT_KEY, JSON.stringify({ ...rest, renewAt }));
-  return accessToken;
+  return rest.accessToken;
 }
 
 /** @returns {Grant | null} */
 function grant() {
   return JSON.parse(sessionStorage.getItem(GRANT_KEY) ?? "null");
+}
+
+/** It still names the session to the gateways after it has stopped working. */
+function lastToken() {
+  return grant()?.accessToken ?? token.get();
 }
 
 export function shownName() {
@@ -130,7 +135,7 @@ async function renew() {
 export function announceSignOut() {
   if (!grant()) return undefined;
   otherTabs.postMessage("");
-  for (const gateway of allGateways()) lastEnding(gateway, { accessToken: token.get(), end: true });
+  for (const gateway of allGateways()) lastEnding(gateway, { accessToken: lastToken(), end: true });
   return grant()?.signOutUrl;
 }
 
@@ -168,7 +173,7 @@ async function hasEnded(gateway, accessToken) {
 }
 
 export async function hasSignedOutAtAnotherGateway() {
-  return !!grant() && !!token.get() && (await hasEnded(allGateways()[0] ?? "", token.get()));
+  return !!grant() && !!lastToken() && (await hasEnded(allGateways()[0] ?? "", lastToken()));
 }
 
 /** @param {() => void} signOut */

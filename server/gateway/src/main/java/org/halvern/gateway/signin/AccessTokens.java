@@ -14,7 +14,9 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +25,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.node.config.SignInConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Checks an issuer's JWT access tokens, and says whom they stand for. */
 record AccessTokens(SignInConfig config, IssuerClient issuer) {
@@ -31,8 +34,23 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
 
   private static final int MAX_SHOWN_NAME_CHARS = 255;
 
+  private static final Duration MOST_CLOCK_SKEW = Duration.ofMinutes(1);
+
   /** Refuses with 401 unless the signature, issuer, audience and times are right. */
   JWTClaimsSet verify(String token) {
+    JWTClaimsSet claims = verifyOrigin(token);
+    Instant now = Instant.now();
+    if (!expiry(claims).isAfter(now)) {
+      throw invalid("it has expired");
+    } else if (claims.getNotBeforeTime() != null
+        && !claims.getNotBeforeTime().toInstant().isBefore(now.plus(MOST_CLOCK_SKEW))) {
+      throw invalid("it is not valid yet");
+    }
+    return claims;
+  }
+
+  /** The same at any time. Such a token names a session to end, and must let nobody in. */
+  JWTClaimsSet verifyOrigin(String token) {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
@@ -43,7 +61,13 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
         new DefaultJWTClaimsVerifier<>(
             config.audience(),
             new JWTClaimsSet.Builder().issuer(config.issuer()).build(),
-            Set.of("sub", "exp")));
+            Set.of("sub", "exp")) {
+          /** So the library leaves the times alone. */
+          @Override
+          protected @Nullable Date currentTime() {
+            return null;
+          }
+        });
     JWTClaimsSet claims;
     try {
       claims = processor.process(token, null);
@@ -53,9 +77,9 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
       // So the library meets a header that is the JSON value null.
       throw invalid("it is malformed");
     }
-    // The library allows a minute more, and takes a claim that is null as present.
-    if (claims.getExpirationTime() == null || !expiry(claims).isAfter(Instant.now())) {
-      throw invalid("it has expired");
+    // The library takes a claim that is null as present.
+    if (claims.getExpirationTime() == null) {
+      throw invalid("it has no expiry");
     } else if (claims.getSubject() == null || !Principal.isPerson(name(claims))) {
       throw invalid("its subject is not 1 to 255 ASCII characters");
     } else if (Stream.of("typ", "token_use")

@@ -112,7 +112,7 @@ record SignInRoutes(Supplier<Optional<AccessTokens>> configured, SignOuts signOu
 
   private void lastEnding(Context request) throws IOException {
     JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("accessToken", "end"));
-    JWTClaimsSet token = tokens().verify(text(body, "accessToken"));
+    JWTClaimsSet token = tokens().verifyOrigin(text(body, "accessToken"));
     if (body.path("end").booleanValue()) {
       signOuts.add(token);
     }

@@ -11,11 +11,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.halvern.cli.Run;
+import org.halvern.client.Correction;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The shortest form of each failure that {@code IdentityModelTest} has found. */
 final class IdentityFindsTest {
@@ -113,6 +116,69 @@ final class IdentityFindsTest {
     sites.load(sites.omop("2,p,41")).succeeded();
     var _ = catchThrowable(() -> sites.write("a", Hospitals.corrected(old, old.time(), 4.1)));
     assertThat(sites.with(POTASSIUM)).as("the renumbered result").hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "row-2, p, lab, --replace",
+    "row-1, q, lab, --replace",
+    "row-2, p, new, --instead-of=lab"
+  })
+  void aWaitingPartHoldsUpAChangeOfItsRowInAFileWithIds(
+      String id, String patient, String source, String option) throws IOException {
+    String header = "id,patient,code,time,value";
+    String result = "," + POTASSIUM + ",2024-01-05,41";
+    sites.load(sites.file(header, "row-1,p" + result), "--source=lab", "--replace").succeeded();
+    List<Event> part = List.of(retraction(sites.only("p", POTASSIUM)));
+    sites.client().writePart("a", part, new Correction("move", Hospitals.SITES));
+    Path grown = sites.file(header, "row-1,p" + result, "row-9,r" + result);
+    sites.load(grown, "--source=lab", "--replace").succeeded();
+    Path changed = sites.file(header, id + "," + patient + result, "row-9,r" + result);
+    assertThat(sites.load(changed, "--source", source, option).expect(2).err())
+        .contains("waits for another site's part");
+  }
+
+  @Test
+  void aNewVisitOfAResultThatWasGivenToAnotherPatientStopsOneLoad() throws IOException {
+    load(Fhir.potassium("o", 1, "p", 41)).succeeded();
+    Event old = sites.only("p", POTASSIUM);
+    sites.write("a", Hospitals.corrected(old, old.time(), 41).with(old.details()).withPatient("q"));
+    String inVisit =
+        Fhir.potassium("o", 2, "p", 41)
+            .replace("'subject'", "'encounter':{'reference':'Encounter/e'},'subject'");
+    assertThat(load(inVisit).expect(2).err()).contains(old.id(), "another patient's visit");
+    sites.load(export(inVisit), "--yes").succeeded();
+    sites.load(export(inVisit, Fhir.patient("p", 1, "")), "--replace").succeeded();
+    assertThat(sites.only("q", POTASSIUM).details().visit()).isEmpty();
+  }
+
+  @Test
+  void aCorrectionFollowsAMergeThatComesWithItsReturningRow() throws IOException {
+    String other = Fhir.potassium("other", 1, "r", 5) + "\n" + Fhir.patient("r", 1, "");
+    String result = Fhir.potassium("o", 1, "p", 41);
+    load(other, result, Fhir.patient("p", 1, "")).succeeded();
+    Event old = sites.only("p", POTASSIUM);
+    sites.write("a", Hospitals.corrected(old, old.time(), 4.1));
+    sites.load(export(other), "--replace").succeeded();
+    load(result, Fhir.patient("p", 2, Fhir.mergedInto("q")), Fhir.patient("q", 1, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("q 4.1", "r 5.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fhir", "renamed"})
+  void aRefiledRetractionHoldsIfItsRowChangesAcrossAnUnload(String source) throws IOException {
+    load(Fhir.potassium("o", 1, "p", 41)).succeeded();
+    sites.write("a", retraction(sites.only("p", POTASSIUM)));
+    load(Fhir.potassium("o", 2, "q", 41)).succeeded();
+    unload();
+    String redated = Fhir.potassium("o", 3, "q", 41).replace("03-01", "03-02");
+    Run reload = sites.load(export(redated), "--source", source);
+    if (source.equals("renamed")) {
+      assertThat(reload.expect(2).err()).contains("give --instead-of fhir");
+      reload = sites.load(export(redated), "--source", source, "--instead-of=fhir");
+    }
+    reload.succeeded();
+    assertThat(sites.with(POTASSIUM)).as("the retracted result").isEmpty();
   }
 
   private static String withSecondCoding(String observation) {

@@ -55,7 +55,10 @@ record CarriedCorrection(
       } else if (partsValueFromUnit(field, before, today)) {
         stop("of its value and unit, its row has changed the one that was not corrected");
         after.put(field, CONTESTED);
-      } else if (field != RowField.VISIT || unchanged.patient().equals(today.patient())) {
+      } else if (field == RowField.VISIT && namesVisitOfAnother(today, unchanged.patient())) {
+        stop("its row now names another patient's visit");
+        after.put(field, CONTESTED);
+      } else {
         both = field.copy(today, both);
         after.put(field, field.digestOf(today));
       }
@@ -84,6 +87,11 @@ record CarriedCorrection(
 
   private boolean isCorrected(Field field, RowFields before) {
     return !before.get(field).equals(field.digestOf(correction));
+  }
+
+  /** Under the corrected patient, the same key may be that of another visit. */
+  private static boolean namesVisitOfAnother(Event row, String patient) {
+    return !row.details().visit().isEmpty() && !row.patient().equals(patient);
   }
 
   /** One side's number may not be in the other side's unit. */

@@ -174,7 +174,10 @@ final class CorrectedResource {
   }
 
   private boolean isStranger(LoadRequest request, Original known) {
-    return !keepsPatientOf(known, request) && events.stream().noneMatch(known::saysTheSameAs);
+    return known
+        .forms()
+        .noneMatch(
+            form -> keepsPatientOf(form, request) || events.stream().anyMatch(form::saysTheSameAs));
   }
 
   /**

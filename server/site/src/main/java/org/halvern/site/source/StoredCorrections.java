@@ -63,6 +63,10 @@ public final class StoredCorrections {
     this.request = request;
     this.unloaded = unloaded;
     keys = request.name().isEmpty() ? CorrectedIds.NONE : keysIn(stored, waiting::add);
+    if (request.removesRows() && !(request.isDataSet() && request.order().insteadOf().isEmpty())) {
+      // An event file's rows may have ids of any form.
+      stored.scanCorrections(id -> !CorrectedIds.mayBeOfDataSet(id), _ -> {}, waiting::add);
+    }
     if (!keys.isEmpty() && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       stored.scanCorrections(
           id -> id.endsWith(StoredIds.DISPLACED),
@@ -78,8 +82,23 @@ public final class StoredCorrections {
       StoredIds naming = namings.get(i);
       request.lineage().rivalOf(names.get(i)).ifPresent(rival -> rivals.put(naming, rival));
     }
-    if (request.isDataSet() && !waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
-      throw partWaits();
+    if (!request.order().insteadOf().isEmpty()) {
+      requireNoPartForEmptied(stored);
+    }
+  }
+
+  private void requireNoPartForEmptied(NewestRows stored) {
+    String emptied = request.order().insteadOf();
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      for (String id : waiting) {
+        if ((request.isDataSet() && CorrectedIds.mayBeOfDataSet(id))
+            || finder
+                .find(id)
+                .filter(row -> row.event().details().source().equals(emptied))
+                .isPresent()) {
+          throw partWaits();
+        }
+      }
     }
   }
 
@@ -210,6 +229,10 @@ public final class StoredCorrections {
       return current;
     }
     Original original = Original.of(id, event).withFields(last == null ? "" : last.fields());
+    if (last != null && !correction.deleted() && last.isOf(correction.patient())) {
+      // The correction did not choose its patient, so it is still to follow its row to another.
+      original = original.ofPatientOf(correction);
+    }
     // Several events may stand for one of release 0.1, whose id says what it was.
     if (RowIds.ofFirstRelease(id).isEmpty() || id.length() <= RowIds.CONTENT_CHARS) {
       // Of several events that fall with one correction, the first is the one that it was.

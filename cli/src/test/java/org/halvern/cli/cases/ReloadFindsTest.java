@@ -1,0 +1,126 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.retraction;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.halvern.cli.Run;
+import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Corrections and deals stay whole when rows go by an unload or a restore. */
+final class ReloadFindsTest {
+  private Hospitals sites;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder, List.of("a"));
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @Test
+  @KnownBug("the forms of the row")
+  void aRowThatReturnsUnderAnotherPersonIsNotDoubled() throws IOException {
+    Event old = loadAndUnload("1,p,41");
+    sites.load(sites.omop("1,q,41"), "--replace").succeeded();
+    var _ = isAccepted(corrected(old));
+    assertThat(sites.with(POTASSIUM)).as("the forms of the row").hasSize(1);
+  }
+
+  @Test
+  @KnownBug("the retracted row")
+  void aRetractionReachesARowInANewSourcesSecondLoad() throws IOException {
+    Event old = loadAndUnload("1,p,41");
+    sites.load(sites.omop("5,q,1"), "--source=new").succeeded();
+    sites.load(sites.omop("1,p,41"), "--source=new", "--add").succeeded();
+    assertRetractedOrRefused(old);
+  }
+
+  @Test
+  @KnownBug("the retracted row")
+  void aRetractionReachesARowAfterTwoUnloads() throws IOException {
+    Event old = loadAndUnload("1,p,41");
+    var _ = loadAndUnload("5,q,1");
+    sites.load(sites.omop("2,p,41")).succeeded();
+    assertRetractedOrRefused(old);
+  }
+
+  @Test
+  @KnownBug("the result's patient")
+  void anOutdatedCorrectionOfAnUnloadedRowPutsNothingBack() throws IOException {
+    sites.load(export(1, "p")).succeeded();
+    Event old = sites.only("p", POTASSIUM);
+    Path newest = export(2, "q");
+    sites.load(newest).succeeded();
+    sites.run("unload", "--site=a", "--source=fhir").succeeded();
+    var _ = isAccepted(corrected(old));
+    sites.load(newest).succeeded();
+    assertThat(sites.with(POTASSIUM))
+        .as("the result's patient")
+        .singleElement()
+        .asString()
+        .startsWith("q ");
+  }
+
+  @Test
+  @KnownBug("the patients of a complete answer")
+  void noCompleteAnswerLacksARestoredSitesShareOfADeal() throws IOException {
+    sites.add("b");
+    Path backup = sites.backUp();
+    Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p" + i + ",4").toList());
+    sites.run("load", "--deal", whole).succeeded();
+    sites.restore(backup);
+    Run answer = sites.run("query", "--json", "--members", "\"" + POTASSIUM + "\"");
+    if (answer.exitCode() != 3) {
+      assertThat(Pattern.compile("\"p\\d+\"").matcher(answer.succeeded().out()).results().count())
+          .as("the patients of a complete answer")
+          .isIn(0L, 30L);
+    }
+  }
+
+  private Event loadAndUnload(String row) throws IOException {
+    sites.load(sites.omop(row)).succeeded();
+    Event loaded = sites.events("a").getFirst();
+    sites.run("unload", "--site=a", "--source=omop").succeeded();
+    return loaded;
+  }
+
+  private void assertRetractedOrRefused(Event old) {
+    boolean isRefused = !isAccepted(retraction(old));
+    assertThat(sites.with(POTASSIUM).contains("p 41.0"))
+        .as("whether the retracted row is live")
+        .isEqualTo(isRefused);
+  }
+
+  private boolean isAccepted(Event correction) {
+    try {
+      sites.write("a", correction);
+      return true;
+    } catch (RuntimeException refusal) {
+      assertThat(refusal).hasMessageContaining("new export");
+      return false;
+    }
+  }
+
+  private static Event corrected(Event event) {
+    return Hospitals.corrected(event, event.time(), 4.1).with(event.details());
+  }
+
+  private Path export(int version, String patient) throws IOException {
+    return sites.folder(
+        "all.ndjson", Fhir.lines(List.of(Fhir.potassium("o", version, patient, 41))));
+  }
+}

@@ -5,5 +5,5 @@
 - **Cause.** The source kept only the marks that its texts had shown.
 - **Fix.** It also keeps those of cells and of `--decimal`. They object where a load's own cells show none.
 - **Cost.** Such a delta stops for `--decimal`.
-- **Limit.** Numbers that come after the text do not question its reading. The case `later-number-doubts-text` shows that, and is marked as expected to fail.
+- **Later.** [Numbers that come after the text](later-number-doubts-text.md) question its reading too.
 - **Test.** `KeptRowsTest.earlierNumbersObjectToTheReadingOfADeltasText`, and the next.

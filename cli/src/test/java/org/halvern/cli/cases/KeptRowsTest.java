@@ -371,6 +371,28 @@ final class KeptRowsTest {
     assertThat(sites.with("OMOP:7")).contains("p2 1.25");
   }
 
+  @Test
+  void theMarkThatALaterNumberAsksForMendsEarlierTextsAndUndoesNoCorrection() throws IOException {
+    load(writtenResult("1,p1,7,2024-01-05,,>10.000\n2,gone,7,2024-01-05,,>20.000")).succeeded();
+    sites.write("a", retraction(sites.only("gone", "OMOP:7")));
+    Path delta = writtenResult("3,p3,7,2024-01-05,\"12.000,5\",");
+
+    assertThat(load(delta, "--add").expect(2).err()).contains("--decimal");
+    load(delta, "--add", "--decimal", "comma").succeeded();
+    load(writtenResult("4,p4,7,2024-01-05,4.5,<0.5"), "--add").succeeded();
+    assertThat(sites.with("OMOP:7")).containsExactly("p1 10000.0", "p3 12000.5", "p4 4.5");
+  }
+
+  @Test
+  void aTextThatItsOwnLoadsNumbersBoreOutKeepsItsReading() throws IOException {
+    load(writtenResult("1,p1,7,2024-01-05,,>10.000\n2,p2,7,2024-01-05,4.5,")).succeeded();
+    load(writtenResult("3,p3,7,2024-01-05,\"3,5\","), "--add", "--decimal", "comma").succeeded();
+
+    Path otherText = writtenResult("4,p4,7,2024-01-05,,\"<0,5\"");
+    assertThat(load(otherText, "--add").expect(2).err()).contains("--decimal");
+    assertThat(sites.with("OMOP:7")).containsExactly("p1 10.0", "p2 4.5", "p3 3.5");
+  }
+
   private void aDeltaNeedsTheMarkAfterALoadWith(Object... options) throws IOException {
     load(writtenResult("1,p1,7,2024-01-05,\"12.000,5\","), options).succeeded();
     Path delta = writtenResult("2,p2,7,2024-01-05,,>10.000");

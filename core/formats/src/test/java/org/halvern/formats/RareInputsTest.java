@@ -55,6 +55,26 @@ class RareInputsTest {
         "05,10,32220 07,10,8536"
       })
   void billsAndClaimsOfOneStayGiveOneAdmissionAndDischarge(String rows) throws IOException {
+    writeVisits(rows);
+    assertThat(codes()).containsOnlyOnce("ADT:admission", "ADT:discharge");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "05,10,0 11,15,0",
+        "05,10,32220 05,10,8536 11,15,8536",
+        "05,10,32220 10,10,8536 11,15,8536",
+        "05,10,32220 05,11,8536 11,15,8536",
+        "05,10,32220 11,12,0 13,15,8536"
+      })
+  void aReadmissionOnTheNextDayIsAStayOfItsOwn(String rows) throws IOException {
+    writeVisits(rows);
+    assertThat(codes()).filteredOn("ADT:admission"::equals).hasSize(2);
+    assertThat(codes()).filteredOn("ADT:discharge"::equals).hasSize(2);
+  }
+
+  private void writeVisits(String rows) throws IOException {
     write(
         "concept.csv",
         "concept_id,concept_name,vocabulary_id,concept_code\n9201,Inpatient,Visit,IP\n");
@@ -64,7 +84,6 @@ class RareInputsTest {
         "visit_occurrence_id,person_id,visit_concept_id,visit_start_date,visit_end_date,discharged_to_concept_id\n"
             + rows.replaceAll(
                 "(\\d+),(\\d+),(\\d+) ?", "1$1$2$3,1,9201,2024-01-$1,2024-01-$2,$3\n"));
-    assertThat(codes()).containsOnlyOnce("ADT:admission", "ADT:discharge");
   }
 
   @Test

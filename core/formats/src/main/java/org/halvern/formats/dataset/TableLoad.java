@@ -140,18 +140,19 @@ public final class TableLoad {
   private void settleTextMark(TableFormat format) throws IOException {
     TextMarks marks = intake.textMarks();
     if (intake.hasOtherRules() && !store.isAfresh()) {
+      TextMarks ofKept = marks.ofUnnotedRows();
       store.forEachOwner(
           owner -> {
             for (KeptRow row :
                 RowStore.isShared(owner) ? List.<KeptRow>of() : store.before(owner)) {
               if (!row.table().equals(CarriedIds.TABLE)
                   && !(mode == Mode.REPLACE && names.contains(row.table()))) {
-                marks.note(cells.decode(row.body()), format.rulesOf(row.table()).columns());
+                ofKept.note(cells.decode(row.body()), format.rulesOf(row.table()).columns());
               }
             }
           });
     }
-    marks.settle(intake);
+    marks.settle(intake, tables.isEmpty() ? null : tables.getFirst().notation().decimalMark());
     cells.readTextsBy(marks.settled());
   }
 

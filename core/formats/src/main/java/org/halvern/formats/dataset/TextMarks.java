@@ -1,6 +1,7 @@
 package org.halvern.formats.dataset;
 
 import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +9,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.table.Row;
@@ -22,6 +25,7 @@ public final class TextMarks {
   // Among the kept notes.
   private static final String SETTLED = "decimal mark of texts";
   private static final String SEEN = "texts with the decimal mark ";
+  private static final String PRESUMED = "texts presumed to have the decimal mark ";
   private static final String SHOWN = "cells or options with the decimal mark ";
   private static final String COMMA_OR_LIST = "texts with a decimal comma or a list";
   private static final String TWO_READINGS = "texts with two readings";
@@ -50,9 +54,10 @@ public final class TextMarks {
   private volatile boolean hasTwoReadings;
   private volatile boolean hasCommaOrList;
   private volatile @Nullable DecimalMark settled;
+  private @Nullable TextMarks unnoted;
 
   TextMarks(Map<String, String> notes) {
-    earlier = Map.copyOf(notes);
+    earlier = new HashMap<>(notes);
     settled = settledIn(earlier);
   }
 
@@ -154,45 +159,91 @@ public final class TextMarks {
         : Optional.of(byPoint ? DecimalMark.POINT : DecimalMark.COMMA);
   }
 
-  /** Comes once all of the load's texts are noted, and before any gives an event. */
-  public void settle(Intake intake) {
+  /** Is to be told of the kept rows that an earlier release left no notes on. */
+  public TextMarks ofUnnotedRows() {
+    unnoted = new TextMarks(Map.of());
+    return unnoted;
+  }
+
+  /**
+   * Comes once all of the load's texts are noted, and before any gives an event.
+   *
+   * @param stated by the load's options. It also settles earlier texts that are in doubt
+   */
+  public void settle(Intake intake, @Nullable DecimalMark stated) {
+    boolean wereInDoubt = false;
     if (intake.kept().isAfresh()) {
-      settled = null;
+      earlier.clear();
+    } else if (unnoted != null) {
+      wereInDoubt = unnoted.weighOwn();
+      unnoted.keepIn(earlier);
     }
-    for (DecimalMark mark : DecimalMark.values()) {
-      if (!intake.kept().isAfresh() && earlier.containsKey(SEEN + mark)) {
-        seen.add(mark);
-      }
-      if (ofCells.contains(mark)
-          || (!intake.kept().isAfresh() && earlier.containsKey(SHOWN + mark))) {
-        shown.add(mark);
-      }
+    DecimalMark before = settledIn(earlier);
+    if (stated != null) {
+      shown.add(stated);
     }
-    Set<DecimalMark> objecting = ofCells.isEmpty() && hasTwoReadings ? shown : ofCells;
-    Set<DecimalMark> marks = Sets.union(seen.isEmpty() ? presumed : seen, objecting);
-    boolean readsByComma =
-        seen.contains(DecimalMark.COMMA)
-            || (seen.isEmpty() && presumed.equals(Set.of(DecimalMark.COMMA)));
-    boolean hadCommaOrList = !intake.kept().isAfresh() && earlier.containsKey(COMMA_OR_LIST);
-    boolean commaObjects = hasCommaOrList || (hadCommaOrList && hasTwoReadings);
-    hasCommaOrList |= hadCommaOrList;
-    boolean isInDoubt = marks.size() > 1 || (commaObjects && !readsByComma);
-    if (isInDoubt
-        && (hasTwoReadings
-            || (settled == null && seen.isEmpty() && earlier.containsKey(TWO_READINGS)))) {
+    boolean doubtsOwn = weighOwn();
+    boolean doubtsEarlier = wereInDoubt || doubtsEarlier();
+    if (doubtsEarlier && stated != null) {
+      seen.add(stated);
+      settled = stated;
+      intake.warn(
+          "This --decimal also applies to earlier loads' results in text that have a number like 1,250 or 1.250.");
+    } else if (doubtsOwn || doubtsEarlier) {
       intake
           .declared()
           .stop(
-              "some results in text have a number like 1,250 or 1.250, and the source's other numbers do not settle its decimal mark."
-                  + " Say which it has with --decimal point or --decimal comma");
+              ("some results in text%s have a number like 1,250 or 1.250, and the source's other numbers do not settle its decimal mark."
+                      + " Say which it has with --decimal point or --decimal comma")
+                  .formatted(doubtsOwn ? "" : " of an earlier load"));
     }
-    hasTwoReadings |= earlier.containsKey(TWO_READINGS);
-    if (seen.size() == 1) {
-      settled = seen.iterator().next();
-    }
-    if (settled != settledIn(earlier) && earlier.containsKey(TWO_READINGS)) {
+    if (settled != before && earlier.containsKey(TWO_READINGS)) {
       intake.kept().sendAll();
     }
+    presumed.addAll(earlierMarks(PRESUMED));
+    hasTwoReadings |= earlier.containsKey(TWO_READINGS);
+    hasCommaOrList |= earlier.containsKey(COMMA_OR_LIST);
+  }
+
+  /** Settles what the texts show. Returns whether those of this load are left in doubt. */
+  private boolean weighOwn() {
+    seen.addAll(earlierMarks(SEEN));
+    shown.addAll(ofCells);
+    shown.addAll(earlierMarks(SHOWN));
+    settled = seen.size() == 1 ? seen.iterator().next() : settledIn(earlier);
+    return hasTwoReadings
+        && disagree(
+            seen.isEmpty() ? presumed : seen,
+            ofCells.isEmpty() ? shown : ofCells,
+            hasCommaOrList || earlier.containsKey(COMMA_OR_LIST));
+  }
+
+  /** Whether this load speaks against the reading of earlier texts, which no other text settled. */
+  private boolean doubtsEarlier() {
+    if (!earlier.containsKey(TWO_READINGS) || !earlierMarks(SEEN).isEmpty()) {
+      return false;
+    }
+    Set<DecimalMark> former = earlierMarks(PRESUMED);
+    Set<DecimalMark> shownBefore = earlierMarks(SHOWN);
+    if (seen.size() == 1 && !seen.equals(former)) {
+      return disagree(seen, shown, hasCommaOrList);
+    } else if (shownBefore.containsAll(former) || seen.equals(former)) {
+      // Other numbers bear them out, so only a text that may have a decimal comma objects.
+      return seen.isEmpty() && hasCommaOrList && !former.contains(DecimalMark.COMMA);
+    }
+    return disagree(former, Sets.union(seen, Sets.difference(shown, shownBefore)), hasCommaOrList);
+  }
+
+  private static boolean disagree(
+      Set<DecimalMark> reading, Set<DecimalMark> others, boolean hasCommaOrList) {
+    return Sets.union(reading, others).size() > 1
+        || (hasCommaOrList && !reading.contains(DecimalMark.COMMA));
+  }
+
+  private Set<DecimalMark> earlierMarks(String note) {
+    return Stream.of(DecimalMark.values())
+        .filter(mark -> earlier.containsKey(note + mark))
+        .collect(Collectors.toSet());
   }
 
   void keepIn(Map<String, String> notes) {
@@ -201,6 +252,7 @@ public final class TextMarks {
     notes.compute(TWO_READINGS, (_, _) -> hasTwoReadings ? "yes" : null);
     for (DecimalMark mark : DecimalMark.values()) {
       notes.compute(SEEN + mark, (_, _) -> seen.contains(mark) ? "yes" : null);
+      notes.compute(PRESUMED + mark, (_, _) -> presumed.contains(mark) ? "yes" : null);
       notes.compute(SHOWN + mark, (_, _) -> shown.contains(mark) ? "yes" : null);
     }
   }

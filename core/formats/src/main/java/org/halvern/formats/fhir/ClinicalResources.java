@@ -84,12 +84,12 @@ record ClinicalResources(References references, Notation notation) {
     }
     var facts =
         new Facts(resource, kind, dates(kind, resource, container), qualifier, entry, notation);
-    if (type.equals("Observation")
+    if (kind.domain.equals("measurement")
         && facts.dates.start != null
         && !resource.has("effectiveDateTime")
         && resource.equals(container)
         && first(resource, EFFECTIVE.toArray(String[]::new)).isMissingNode()) {
-      entry.tag(Tags.WRITTEN_DATE, Tags.NONE); // It has its report's.
+      entry.tag(Tags.WRITTEN_DATE, Tags.NONE); // It has its report's, or its results'.
     }
     if (type.startsWith("Medication")) {
       facts
@@ -170,6 +170,9 @@ record ClinicalResources(References references, Notation notation) {
       implied =
           implied != null ? implied : Elements.start(impliedTime(resource, container), notation);
       start = kind.domain.equals("measurement") ? implied : null;
+      if (start == null && resource.equals(container) && !resource.has(Extensions.DATE)) {
+        start = references.results().lastOf(resource, notation);
+      }
       recorded = recorded == null ? implied : recorded;
       recorded =
           recorded == null

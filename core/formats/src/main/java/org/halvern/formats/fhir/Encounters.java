@@ -36,7 +36,12 @@ record Encounters(References references, VisitMap visits, Notation notation) {
   private static final Set<String> NOT_THERE = Set.of("planned", "reserved");
 
   /** A part of an encounter in one class. */
-  private record Phase(Set<VisitKind> kinds, @Nullable When start, @Nullable When end) {}
+  private record Phase(Set<VisitKind> kinds, @Nullable When start, @Nullable When end) {
+    /** Its place among the others. One with no start comes before one that starts as it ends. */
+    long order() {
+      return start != null ? start.time() : end != null ? end.time() - 1 : Long.MAX_VALUE;
+    }
+  }
 
   /**
    * @param container holds the encounter, or is the encounter
@@ -54,10 +59,7 @@ record Encounters(References references, VisitMap visits, Notation notation) {
     if (admitted != null && !usual.contains(VisitKind.OUTPATIENT)) {
       usual = Set.of(VisitKind.INPATIENT);
     }
-    When admission =
-        admitted != null && admitted.start != null
-            ? admitted.start
-            : endOfEarlier(history, start, end);
+    When admission = admission(history, admitted, start, end);
     When from = usual.contains(VisitKind.INPATIENT) && admission != null ? admission : start;
     List<String> names = names(encounter);
     String shown = names.getLast().isEmpty() ? names.getFirst() : names.getLast();
@@ -202,18 +204,34 @@ record Encounters(References references, VisitMap visits, Notation notation) {
     return phases;
   }
 
+  /** When the first inpatient class began, as exactly as the encounter says. */
+  private static @Nullable When admission(
+      List<Phase> history, @Nullable Phase admitted, @Nullable When start, @Nullable When end) {
+    When stated = admitted == null ? null : admitted.start;
+    When implied = endOfEarlier(history, start, end, admitted == null ? null : admitted.end);
+    implied = implied == null ? start : implied;
+    boolean isMoreExact =
+        implied != null && implied.isTimed() && When.day(implied.date()).equals(stated);
+    return stated == null || isMoreExact ? implied : stated;
+  }
+
   /**
    * A class that lasts to the encounter's end was changed afterwards, and so dates no admission.
-   * Nor does one that may have been over when the encounter began.
+   * Nor does one that outlasts the inpatient class, or may have been over when the encounter began.
    */
   private static @Nullable When endOfEarlier(
-      List<Phase> history, @Nullable When start, @Nullable When end) {
+      List<Phase> history,
+      @Nullable When start,
+      @Nullable When end,
+      @Nullable When endOfInpatient) {
     When last = null;
     for (Phase phase : history) {
       if (phase.end != null
           && !phase.kinds.isEmpty()
           && !phase.kinds.contains(VisitKind.INPATIENT)
-          && (start == null || start.isBefore(phase.end))
+          && (start == null
+              || (phase.end.isTimed() ? !phase.end.isBefore(start) : start.isBefore(phase.end)))
+          && (endOfInpatient == null || !endOfInpatient.isBefore(phase.end))
           && (phase.kinds.contains(VisitKind.EMERGENCY) || end == null || phase.end.isBefore(end))
           && (last == null || last.isBefore(phase.end))) {
         last = phase.end;
@@ -225,9 +243,7 @@ record Encounters(References references, VisitMap visits, Notation notation) {
   private static @Nullable Phase firstOf(VisitKind kind, List<Phase> phases) {
     return phases.stream()
         .filter(phase -> phase.kinds.contains(kind))
-        .min(
-            Comparator.comparingLong(
-                phase -> phase.start == null ? Long.MAX_VALUE : phase.start.time()))
+        .min(Comparator.comparingLong(Phase::order))
         .orElse(null);
   }
 

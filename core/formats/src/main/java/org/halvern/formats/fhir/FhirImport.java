@@ -18,6 +18,7 @@ import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.RowCounts;
+import org.halvern.formats.dataset.TextMarks;
 import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.fhir.KeptResources.Staged;
 import org.halvern.formats.fhir.Resources.Converted;
@@ -181,11 +182,13 @@ public final class FhirImport {
         .forEach(types::add);
     types.add("Patient");
     var hasLinks = new AtomicBoolean();
+    var wantsResults = new AtomicBoolean();
     readEach(
         types,
         resource -> {
           if (!Elements.type(resource).equals("Patient")) {
             references.learn(resource);
+            wantsResults.compareAndSet(false, references.results().noteWantedBy(resource));
           } else {
             patients.learn(resource);
             noteIfMergedAtSites(Elements.id(resource));
@@ -194,6 +197,9 @@ public final class FhirImport {
         });
     if (hasLinks.get()) {
       readEach(Set.of("Patient"), patients::learnLinks);
+    }
+    if (wantsResults.get()) {
+      readEach(Set.of("Observation"), references.results()::learn);
     }
   }
 
@@ -205,13 +211,13 @@ public final class FhirImport {
 
   private void settleTextMark() throws IOException {
     if (intake.hasOtherRules()) {
+      TextMarks ofKept = intake.textMarks().ofUnnotedRows();
       kept.read(
           _ -> true,
           (_, resource) -> resource,
-          resource ->
-              FhirResults.noteTexts(resource, Trimmed.notationOf(resource), intake.textMarks()));
+          resource -> FhirResults.noteTexts(resource, Trimmed.notationOf(resource), ofKept));
     }
-    intake.textMarks().settle(intake);
+    intake.textMarks().settle(intake, notation.decimalMark());
   }
 
   /** Passes on the copy that counts of each resource of these types. */

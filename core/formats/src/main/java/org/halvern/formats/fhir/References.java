@@ -182,6 +182,10 @@ record References(JsonIndex index, String ownServer) {
         : visit.id();
   }
 
+  ListedResults results() {
+    return new ListedResults(index);
+  }
+
   /** The time of the report that lists an observation; a missing node if there is none. */
   JsonNode timeOfReport(JsonNode observation) {
     return inherited("time", observation);

@@ -152,7 +152,7 @@ final class Survey implements AutoCloseable {
     }
     if (firstPass.needsDate) {
       helpers.add("DiagnosticReport");
-      helpers.add("Observation");
+      helpers.add(firstPass.type);
     }
   }
 
@@ -176,7 +176,8 @@ final class Survey implements AutoCloseable {
         subject,
         visit,
         (mayBeListed && !isResult) || (visit.id().isEmpty() && !visit.isAbsent()),
-        mayBeListed && isResult,
+        !References.listOfResults(type).isEmpty()
+            && Elements.text(resource.path("effectiveDateTime")).isEmpty(),
         type.equals(Bundles.TYPE)
             ? new Page(
                 Elements.type(resource.path("entry").path(0).path("resource")),

@@ -94,6 +94,18 @@ final class LoadedSource {
     }
   }
 
+  /** Leaves the kept rows without the notes that release 0.4 did not write. */
+  LoadedSource asKeptByRelease04() throws IOException {
+    try (SourceFolder folder = SourceFolder.lock(root.resolve("kept"), () -> {});
+        RowStore rows = folder.open(change)) {
+      rows.notes().keySet().removeIf(note -> note.matches(".*(rules|texts|decimal).*"));
+      rows.save(rows.tables());
+      change = rows.change();
+      folder.confirm(change);
+    }
+    return this;
+  }
+
   /** As the sites and the command do. Later loads know of these patients. */
   LoadedSource erase(Set<String> patients) throws IOException {
     isErased = Set.copyOf(patients)::contains;

@@ -63,9 +63,9 @@ public final class WrittenNumbers {
             || (known != DecimalMark.POINT && Bytes.contains(cells, (byte) '.')));
   }
 
-  /** Whether the mark is the file's own choice, and not the user's or that of a typed format. */
+  /** False where a point may be a typed format's, as in Parquet and in a row that is read again. */
   public boolean showMark() {
-    return stated == null;
+    return stated != DecimalMark.POINT;
   }
 
   /** That of the numbers so far. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventFields;
@@ -199,88 +200,28 @@ public record Original(
   }
 
   public Original ofRecord(String newRecord) {
-    return new Original(
-        id,
-        source,
-        table,
-        patient,
-        code,
-        aliases,
-        content,
-        newRecord,
-        hasLeft,
-        mark,
-        fields,
-        isWatched,
-        laterForms);
+    return changed(copy -> copy.record = newRecord);
   }
 
   public Original ofSource(String name) {
-    return new Original(
-        id,
-        SourceNames.correctionsOf(name),
-        table,
-        patient,
-        code,
-        aliases,
-        content,
-        record,
-        hasLeft,
-        mark,
-        fields,
-        isWatched,
-        laterForms);
+    return changed(copy -> copy.source = SourceNames.correctionsOf(name));
   }
 
   public Original asLeft(boolean staysWatched) {
-    return new Original(
-        id,
-        source,
-        table,
-        patient,
-        code,
-        aliases,
-        content,
-        record,
-        true,
-        mark,
-        fields,
-        staysWatched,
-        laterForms);
+    return changed(copy -> {copy.hasLeft = true;
+copy.isWatched = staysWatched;
+});
   }
 
   public Original withFields(String digests) {
-    return new Original(
-        id,
-        source,
-        table,
-        patient,
-        code,
-        aliases,
-        content,
-        record,
-        hasLeft,
-        mark,
-        digests,
-        isWatched,
-        laterForms);
+    return changed(copy -> copy.fields = digests);
   }
 
   public Original codedAs(Event event) {
-    return new Original(
-        id,
-        source,
-        table,
-        patient,
-        codeOf(event),
-        aliasesOf(event),
-        contentOf(event),
-        record,
-        hasLeft,
-        mark,
-        fields,
-        isWatched,
-        laterForms);
+    return changed(copy -> {copy.code = codeOf(event);
+copy.aliases = aliasesOf(event);
+copy.content = contentOf(event);
+});
   }
 
   /** The source now gives the row so, and may next give it another id. */
@@ -289,20 +230,7 @@ public record Original(
     if (lastForm().isOf(event.patient()) && lastForm().saysTheSameAs(event)) {
       return this;
     }
-    return new Original(
-        id,
-        source,
-        table,
-        patient,
-        code,
-        aliases,
-        content,
-        record,
-        hasLeft,
-        mark,
-        fields,
-        isWatched,
-        Stream.concat(Stream.of(form), laterForms.stream())
+    return changed(copy -> copy.laterForms = Stream.concat(Stream.of(form), laterForms.stream())
             .distinct()
             .limit(MAX_LATER_FORMS)
             .toList());
@@ -321,20 +249,12 @@ public record Original(
     List<String> digests = Splitter.fixedLength(DIGEST_CHARS).splitToList(form);
     List<String> dated =
         Stream.concat(Stream.of(digests.get(2)), aliases.stream().skip(1)).toList();
-    return new Original(
-        id,
-        source,
-        table,
-        digests.get(0),
-        digests.get(1),
-        dated,
-        digests.get(3),
-        record,
-        hasLeft,
-        mark,
-        fields,
-        isWatched,
-        List.of());
+    return changed(copy -> {copy.patient = digests.get(0);
+copy.code = digests.get(1);
+copy.aliases = dated;
+copy.content = digests.get(3);
+copy.laterForms = List.of();
+});
   }
 
   /** A stored row as release 0.4 reads it. */
@@ -347,20 +267,7 @@ public record Original(
   }
 
   public Original ofPatientOf(Event moved) {
-    return new Original(
-        id,
-        source,
-        table,
-        patientOf(moved),
-        code,
-        aliases,
-        content,
-        record,
-        hasLeft,
-        mark,
-        fields,
-        isWatched,
-        laterForms);
+    return changed(copy -> copy.patient = patientOf(moved));
   }
 
   /**
@@ -403,6 +310,26 @@ public record Original(
     return Optional.of(
         Event.retraction(rowIdOf(id), stored.map(Event::revision).orElse(0L) + 1)
             .with(Details.NONE.withTags(tags.buildOrThrow()).withSource(source)));
+  }
+
+  private Original changed(Consumer<Copy> change) {
+    var copy = new Copy();
+    change.accept(copy);
+    return new Original(id, copy.source, table, copy.patient, copy.code, copy.aliases, copy.content, copy.record, copy.hasLeft, mark, copy.fields, copy.isWatched, copy.laterForms);
+  }
+
+  /** The components that loads change. */
+  private final class Copy {
+    String source = source();
+    String patient = patient();
+    String code = code();
+    List<String> aliases = aliases();
+    String content = content();
+    String record = record();
+    boolean hasLeft = hasLeft();
+    String fields = fields();
+    boolean isWatched = isWatched();
+    List<String> laterForms = laterForms();
   }
 
   private static boolean isOfFields(String key) {

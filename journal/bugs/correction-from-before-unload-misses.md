@@ -5,5 +5,5 @@
 - **Cause.** An unload left no traces of its ids, and took the earlier ones away.
 - **Fix.** A reload leaves them for its patients' unloaded ids that it does not store again, and renews the earlier ones. The unload itself leaves none, since they would outlast its erasure.
 - **Cost.** Until the unload's snapshots expire, each load of that source looks its patients' unloaded ids up; not timed. The first load of an unrelated source with the same patients keeps such traces too.
-- **Still open.** If the erasure comes before the reload, nothing is left of the ids. Refusing all unknown ids of that shape would refuse a feed's own. By reading, a correction that arrives while the reload runs misses too.
-- **Tests.** `IdentityFindsTest`: `aCorrectionFromBeforeAnUnload…`. `ReloadLikeRefreshTest`: `theIdsFromBeforeAnUnload…`, and `theyAreRefusedIfTheErasureCameBeforeTheReload`, which is expected to fail.
+- **Mended later.** [An erasure before the reload](id-passes-after-expired-unload.md), [other ways to return](unloaded-row-may-have-returned.md), and [a race](correction-races-a-reload.md).
+- **Tests.** `IdentityFindsTest`: `aCorrectionFromBeforeAnUnload…`. `ReloadLikeRefreshTest`: `theIdsFromBeforeAnUnload…`, and `theyAreRefusedIfTheErasureCameBeforeTheReload`.

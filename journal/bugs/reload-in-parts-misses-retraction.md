@@ -2,6 +2,6 @@
 
 - **Found by** a model testing the connectors.
 - **How it shows.** A retraction from before the unload is accepted, and the row stays.
-- **Cause,** by reading. `Traces.followUnload` returns once the source holds rows.
-- **State.** Open. No fix has been tried.
-- **Test.** `ReloadFindsTest.aRetractionReachesARowInANewSourcesSecondLoad`, which is marked as expected to fail.
+- **Cause.** `Traces.followUnload` returns once the source holds rows.
+- **Fix.** [A correction of an unloaded row is refused once that may have come back](unloaded-row-may-have-returned.md).
+- **Test.** `ReloadFindsTest.aRetractionReachesARowInANewSourcesSecondLoad`.

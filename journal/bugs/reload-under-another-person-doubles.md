@@ -2,6 +2,6 @@
 
 - **Found by** a model testing the connectors.
 - **How it shows.** A correction from before the unload is accepted, and both forms are live.
-- **Cause,** by reading. `Traces.followUnload` traces only the patients of the load.
-- **State.** Open. No fix has been tried.
-- **Test.** `ReloadFindsTest.aRowThatReturnsUnderAnotherPersonIsNotDoubled`, which is marked as expected to fail.
+- **Cause.** `Traces.followUnload` traces only the patients of the load.
+- **Fix.** [A correction of an unloaded row is refused once that may have come back](unloaded-row-may-have-returned.md).
+- **Test.** `ReloadFindsTest.aRowThatReturnsUnderAnotherPersonIsNotDoubled`.

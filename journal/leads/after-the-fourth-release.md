@@ -5,7 +5,7 @@ Models that had not written the code left these. None has a test. Those marked *
 ## Loading
 
 - The stops after a restore, a retirement or a lost folder were read by a second model, but not tried by it.
-- *Seen:* an event file that was reloaded without `--replace` after `unload` brought a retracted row back. An Encounter that was reclassed from `IMP` to `OBSENC` is still a stay.
+- *Seen:* an Encounter that was reclassed from `IMP` to `OBSENC` is still a stay.
 - `--instead-of` seems to drop the old source's traces of superseded ids. No test names the stop for a resource that "may have gained" an event.
 - Pruning over a million traces of removed ids is untested.
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.SiteSource;
@@ -95,7 +96,9 @@ record DataSetLoad(
       var renaming = Renaming.of(shares.getFirst().source(), replaced, choice);
       PatientIdCheck ids =
           closer.register(new PatientIdCheck(client, sites.getFirst(), choice, renaming));
-      Function<Intake, LoadOrder> order = read -> orderFor(data, read, choice, kept);
+      List<String> afterDeal = stopsAfterDeal(data, shares.getFirst().source());
+      Function<Intake, LoadOrder> order =
+          read -> orderFor(data, read, choice, kept).withStops(afterDeal);
       Intake intake;
       try {
         Predicate<String> isErased =
@@ -125,6 +128,13 @@ record DataSetLoad(
     for (String site : replaced == null ? List.<String>of() : sites) {
       KeptSource.forget(keptFolder, new SiteSource(client, site, requireNonNull(replaced)), err);
     }
+  }
+
+  private List<String> stopsAfterDeal(DataSet data, SiteSource own) {
+    return Stream.concat(Stream.of(own), Stream.ofNullable(options.insteadOf()).map(own::sibling))
+        .filter(_ -> !deal)
+        .flatMap(old -> Deals.stopsAfterUnload(old, SourceOptions.kindOf(data)).stream())
+        .toList();
   }
 
   private List<LoadReport> save(

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.HeldLoad;
 import org.halvern.client.SiteSource;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Refusal;
 
 /** What makes a load or unload count at every site of the network at once. */
@@ -35,6 +36,28 @@ final class Deals {
       states.put(share, state);
     }
     return states;
+  }
+
+  /** For a site's own load in place of an unloaded deal, whose corrections stay at their sites. */
+  static List<String> stopsAfterUnload(SiteSource own, LoadOrder.Kind kind) {
+    SiteSource.State state = own.state();
+    return state.dealtTo().stream()
+        .filter(site -> !state.holdsRows() && !site.equals(own.site()))
+        .filter(site -> mayKeepCorrections(new SiteSource(own.client(), site, own.name()), kind))
+        .map(
+            site ->
+                ("the source %s was dealt, and site %s may keep corrections of its rows, which this load"
+                        + " would not heed. Load with --deal; or give --yes, and make them anew")
+                    .formatted(own.name(), site))
+        .toList();
+  }
+
+  private static boolean mayKeepCorrections(SiteSource share, LoadOrder.Kind kind) {
+    try {
+      return share.corrections(kind, "").ids().length > 0;
+    } catch (Refusal cannotAsk) {
+      return true;
+    }
   }
 
   /** Makes the loads of several sites count together or not at all. A lone one needs nothing. */

@@ -32,7 +32,6 @@ final class ReloadFindsTest {
   }
 
   @Test
-  @KnownBug("the forms of the row")
   void aRowThatReturnsUnderAnotherPersonIsNotDoubled() throws IOException {
     Event old = loadAndUnload("1,p,41");
     sites.load(sites.omop("1,q,41"), "--replace").succeeded();
@@ -41,7 +40,6 @@ final class ReloadFindsTest {
   }
 
   @Test
-  @KnownBug("the retracted row")
   void aRetractionReachesARowInANewSourcesSecondLoad() throws IOException {
     Event old = loadAndUnload("1,p,41");
     sites.load(sites.omop("5,q,1"), "--source=new").succeeded();
@@ -50,7 +48,6 @@ final class ReloadFindsTest {
   }
 
   @Test
-  @KnownBug("the retracted row")
   void aRetractionReachesARowAfterTwoUnloads() throws IOException {
     Event old = loadAndUnload("1,p,41");
     var _ = loadAndUnload("5,q,1");
@@ -59,7 +56,6 @@ final class ReloadFindsTest {
   }
 
   @Test
-  @KnownBug("the result's patient")
   void anOutdatedCorrectionOfAnUnloadedRowPutsNothingBack() throws IOException {
     sites.load(export(1, "p")).succeeded();
     Event old = sites.only("p", POTASSIUM);
@@ -73,6 +69,30 @@ final class ReloadFindsTest {
         .singleElement()
         .asString()
         .startsWith("q ");
+  }
+
+  @Test
+  void aRetractionReachesARowThatCameUnderAnotherPersonAndWasUnloadedAgain() throws IOException {
+    Event old = loadAndUnload("1,q,41");
+    var _ = loadAndUnload("1,p,41");
+    boolean isRefused = !isAccepted(retraction(old));
+    sites.load(sites.omop("1,p,41")).succeeded();
+    assertThat(sites.with(POTASSIUM)).hasSize(isRefused ? 1 : 0);
+  }
+
+  @Test
+  void aFilesRetractionHoldsIfItsEmptiedSourceIsAddedTo() throws IOException {
+    sites.load(results("ward=2"), "--source=lab", "--replace").succeeded();
+    Event old = sites.only("p", POTASSIUM);
+    sites.write("a", retraction(old));
+    sites.run("unload", "--site=a", "--source=lab").succeeded();
+    assertThat(sites.load(results("ward=3"), "--source=lab").expect(2).err()).contains(old.id());
+    sites.load(results("ward=2"), "--source=lab").succeeded();
+    assertThat(sites.with(POTASSIUM)).isEmpty();
+  }
+
+  private Path results(String tags) throws IOException {
+    return sites.file("patient,code,time,value,tags", "p," + POTASSIUM + ",2024-01-05,41," + tags);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.halvern.cli.Run;
 import org.halvern.cli.cases.Middleman.Request;
 import org.halvern.cli.common.ExitCode;
+import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
@@ -86,6 +88,42 @@ final class WholeDealTest {
 
     assertThat(sites.with(POTASSIUM)).containsExactly("own 500.0");
     assertThat(unload.out()).contains("Site c keeps its own source");
+  }
+
+  @Test
+  void aSiteMayLoadItsOwnOnceAllSharesAreUnloaded() throws IOException {
+    sites.run("unload", "--deal", "--source", "omop").succeeded();
+
+    sites.load(extract(0)).succeeded();
+
+    assertThat(sites.events("a")).hasSize(PATIENTS);
+  }
+
+  @Test
+  void butNotIfAnotherSiteKeepsACorrection() throws IOException {
+    sites.write("b", Hospitals.retraction(sites.events("b").getFirst()));
+    sites.run("unload", "--deal", "--source", "omop").succeeded();
+
+    assertThat(sites.load(extract(0)).expect(2).err()).contains("site b may keep");
+  }
+
+  @Test
+  void aRetractionOfAnUnloadedRowDoesNotSlipPastAPledgedReload() throws Exception {
+    Event old = sites.events("a").getFirst();
+    sites.run("unload", "--deal", "--source", "omop").succeeded();
+    Request last = dieBeforeLastPledge();
+    between.once(
+        "POST /v1/events.*",
+        request -> {
+          var reply = request.send();
+          last.send();
+          return reply;
+        });
+
+    try (HalvernClient proxied = sites.cluster().client()) {
+      assertThatThrownBy(() -> proxied.write("a", List.of(Hospitals.retraction(old))))
+          .hasMessageContaining("new export");
+    }
   }
 
   @Test

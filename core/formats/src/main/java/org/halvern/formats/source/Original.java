@@ -208,9 +208,11 @@ public record Original(
   }
 
   public Original asLeft(boolean staysWatched) {
-    return changed(copy -> {copy.hasLeft = true;
-copy.isWatched = staysWatched;
-});
+    return changed(
+        copy -> {
+          copy.hasLeft = true;
+          copy.isWatched = staysWatched;
+        });
   }
 
   public Original withFields(String digests) {
@@ -218,10 +220,12 @@ copy.isWatched = staysWatched;
   }
 
   public Original codedAs(Event event) {
-    return changed(copy -> {copy.code = codeOf(event);
-copy.aliases = aliasesOf(event);
-copy.content = contentOf(event);
-});
+    return changed(
+        copy -> {
+          copy.code = codeOf(event);
+          copy.aliases = aliasesOf(event);
+          copy.content = contentOf(event);
+        });
   }
 
   /** The source now gives the row so, and may next give it another id. */
@@ -230,10 +234,13 @@ copy.content = contentOf(event);
     if (lastForm().isOf(event.patient()) && lastForm().saysTheSameAs(event)) {
       return this;
     }
-    return changed(copy -> copy.laterForms = Stream.concat(Stream.of(form), laterForms.stream())
-            .distinct()
-            .limit(MAX_LATER_FORMS)
-            .toList());
+    return changed(
+        copy ->
+            copy.laterForms =
+                Stream.concat(Stream.of(form), laterForms.stream())
+                    .distinct()
+                    .limit(MAX_LATER_FORMS)
+                    .toList());
   }
 
   /** The row as it was corrected, and as it was {@link #seenAs seen} since. */
@@ -249,12 +256,14 @@ copy.content = contentOf(event);
     List<String> digests = Splitter.fixedLength(DIGEST_CHARS).splitToList(form);
     List<String> dated =
         Stream.concat(Stream.of(digests.get(2)), aliases.stream().skip(1)).toList();
-    return changed(copy -> {copy.patient = digests.get(0);
-copy.code = digests.get(1);
-copy.aliases = dated;
-copy.content = digests.get(3);
-copy.laterForms = List.of();
-});
+    return changed(
+        copy -> {
+          copy.patient = digests.get(0);
+          copy.code = digests.get(1);
+          copy.aliases = dated;
+          copy.content = digests.get(3);
+          copy.laterForms = List.of();
+        });
   }
 
   /** A stored row as release 0.4 reads it. */
@@ -315,7 +324,20 @@ copy.laterForms = List.of();
   private Original changed(Consumer<Copy> change) {
     var copy = new Copy();
     change.accept(copy);
-    return new Original(id, copy.source, table, copy.patient, copy.code, copy.aliases, copy.content, copy.record, copy.hasLeft, mark, copy.fields, copy.isWatched, copy.laterForms);
+    return new Original(
+        id,
+        copy.source,
+        table,
+        copy.patient,
+        copy.code,
+        copy.aliases,
+        copy.content,
+        copy.record,
+        copy.hasLeft,
+        mark,
+        copy.fields,
+        copy.isWatched,
+        copy.laterForms);
   }
 
   /** The components that loads change. */

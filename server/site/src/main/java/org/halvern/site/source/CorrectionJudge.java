@@ -228,7 +228,7 @@ final class CorrectionJudge {
     if (row.hasLeft()) {
       return row.isWatched();
     } else if (!request.isDataSet()) {
-      return request.removesRows();
+      return request.removesRows() || (!request.holdsRows() && request.source().getEmptiedAt() > 0);
     }
     return row.table().isEmpty()
         || request.order().tables().contains(row.table())

@@ -93,7 +93,7 @@ public final class LoadRequest {
             && Sources.holdsRows(replaced)
             && replaced.getKeptChange() == 0
             && idsOf(replaced) == PatientIds.NETWORK;
-    if (replaced.getIsShare() || mayBeShare) {
+    if ((replaced.getIsShare() && !replaced.getUnloadedEverywhere()) || mayBeShare) {
       stop(
           ("this load takes the place of a source that %s. The other sites keep their shares and"
                   + " corrections, so those rows would count twice. Load with --deal; or %s")

@@ -134,8 +134,12 @@ public final class Sources {
           WriteApplier.tryAgain("an event was corrected while the load ran; send it again"));
     }
     // Unloaded rows may come again under any name.
+    boolean mayReload =
+        change.getKeptChange() != 0
+            || change.getHoldsRevised()
+            || (!change.getSource().isEmpty() && get(change.getSource()).getEmptiedAt() > 0);
     if (change.getJudgesFields()
-        && ((change.getKeptChange() != 0 && unloadedCorrectedAt > comparedAt)
+        && ((mayReload && unloadedCorrectedAt > comparedAt)
             || (change.getCorrectsUnloaded() && !loadedDuring(change).isEmpty()))) {
       return Optional.of(
           WriteApplier.tryAgain("an unloaded event was corrected while a load ran; send it again"));
@@ -206,6 +210,7 @@ public final class Sources {
               .setIsShare(change.getIsShare())
               .setLosses(change.getLosses())
               .clearForgotIds()
+              .clearUnloadedEverywhere()
               .clearDealtTo()
               .clearUnkeptTables()
               .addAllUnkeptTables(change.getUnkeptTablesList())
@@ -237,6 +242,8 @@ public final class Sources {
   void noteDealt(String name, List<String> sites) {
     if (holdsRows(get(name))) {
       sources.put(name, get(name).toBuilder().addAllDealtTo(sites).build());
+    } else {
+      sources.put(name, get(name).toBuilder().setUnloadedEverywhere(true).build());
     }
   }
 
@@ -279,6 +286,7 @@ public final class Sources {
             .setEmptiedAt(stamp)
             .setIds(keepsIds ? before.getIds() : PatientIdsChoice.PATIENT_IDS_UNSAID)
             .setIsShare(before.getIsShare()) // The other sites may still have theirs.
+            .setUnloadedEverywhere(before.getUnloadedEverywhere())
             .addAllDealtTo(before.getDealtToList())
             .setLosses(before.getLosses())
             .addAllFormerNames(before.getFormerNamesList());

@@ -247,6 +247,7 @@ public final class StagedLoads {
     changing.add(share.load().getChange().getSource());
     return load.isPledged()
         || !change.getSource().isEmpty()
+        || change.getCorrectsUnloaded()
         || changing.contains(change.getAddedTo())
         || !Collections.disjoint(changing, change.getCorrectedList())
         || !Collections.disjoint(changing, change.getHeldList())

@@ -26,6 +26,8 @@ public final class UnloadedRows {
   /** The newest first. */
   private final List<Long> stamps;
 
+  private final boolean hasLoadedSince;
+
   /**
    * @param isKept whether the site has all rows that were removed at a stamp
    */
@@ -42,6 +44,13 @@ public final class UnloadedRows {
           }
         });
     stamps = List.copyOf(all);
+    hasLoadedSince =
+        !stamps.isEmpty()
+            && sources.entrySet().stream()
+                .filter(source -> !SourceNames.isOfUnnamedFile(source.getKey()))
+                .map(Map.Entry::getValue)
+                .anyMatch(
+                    source -> Sources.holdsRows(source) && source.getGeneration() > all.first());
   }
 
   /** Their stamps, by the sources' names. */
@@ -60,16 +69,32 @@ public final class UnloadedRows {
     return mayCorrectOne(sent) && find(finder, sent.id()).isPresent();
   }
 
-  /** Why a correction must be refused, if its row is erased. No reload could recognize that. */
+  /**
+   * Why a correction of an unloaded row must be refused. Only a later load can set it against the
+   * row's new form, so it is taken only while the row is kept and cannot have come back.
+   */
   public Optional<String> objectionTo(Event sent, NewestRows.Finder finder) {
     return mayCorrectOne(sent)
-            && finder.find(UnloadedId.rowIdOf(sent.id())).isPresent()
-            && finder.findWithWaiting(sent.id()).isEmpty()
-            && !isCorrectedBy(sent, finder)
-        ? Optional.of(
-            "the event %s was unloaded with its data set; load that, and make the correction from a new export"
-                .formatted(sent.id()))
+        ? objectionIfNotStored(sent, finder)
+            .filter(_ -> finder.findWithWaiting(sent.id()).isEmpty())
         : Optional.empty();
+  }
+
+  private Optional<String> objectionIfNotStored(Event sent, NewestRows.Finder finder) {
+    Optional<Row> row = find(finder, sent.id());
+    if (row.isEmpty()) {
+      return finder.find(UnloadedId.rowIdOf(sent.id())).map(_ -> askForNewExport(sent));
+    } else if (originalOf(finder, sent.id()).isEmpty()) {
+      return Optional.empty(); // It was no extract's row, so its revisions may come in any order.
+    } else if (hasLoadedSince || finder.findRemovedAt(stamps.getFirst(), sent.id()).isEmpty()) {
+      return Optional.of(askForNewExport(sent));
+    }
+    return FormerValues.objectionTo(sent, row.get().event(), id -> find(finder, id).isPresent());
+  }
+
+  private static String askForNewExport(Event sent) {
+    return "the event %s was unloaded with its source; load that again if you have not, and make the correction from a new export"
+        .formatted(sent.id());
   }
 
   private static boolean mayCorrectOne(Event sent) {

@@ -211,6 +211,9 @@ final class WriteApplier {
       return Verdict.newBuilder().setConflict(originals.objections().getFirst()).build();
     } else if (originals.sources().isEmpty() && originals.unloadedIds().isEmpty()) {
       return save.apply(events);
+    } else if (!originals.unloadedIds().isEmpty() && loads.pledgedLoad().isPresent()) {
+      // That load may bring the row back under another id, and is not judged again.
+      return tryAgain(StagedLoads.PLEDGED);
     }
     events.addAll(originals.rows());
     Verdict verdict = save.apply(events);

@@ -477,6 +477,89 @@ class LocalDatesTest {
   }
 
   @Test
+  void aClipsLastDateLastsThroughEveryWrapper() {
+    for (String day : List.of("03", "04")) {
+      given(
+          day + " stay 2021-01-02T12:00-08:00 2021-01-03T20:00-08:00",
+          day + " visit 2021-01-02T08:00-08:00 2021-01-02T09:00-08:00",
+          day + " dx 2021-01-" + day,
+          day + " later 2021-02-01");
+    }
+    assertWrappersHoldOnly("03", "04", "TO '2021-01-03'", "TO '2022-12-31'");
+  }
+
+  @Test
+  void aClipsFirstDateLastsThroughEveryWrapper() {
+    for (String day : List.of("01", "02")) {
+      given(
+          day + " stay 2020-03-02T00:00+01:00 2020-03-03T12:00+01:00",
+          day + " visit 2020-03-03T15:00+01:00 2020-03-03T16:00+01:00",
+          day + " dx 2020-03-" + day + "T21:00-05:00",
+          day + " later 2021-02-01");
+    }
+    assertWrappersHoldOnly("02", "01", "FROM '2020-03-02'", "FROM '2019-01-01'");
+  }
+
+  private void assertWrappersHoldOnly(String inside, String outside, String clip, String wide) {
+    String head = "DEFINE s = 'stay' CLIPPED " + clip + "; ";
+    for (String spans :
+        List.of(
+            "(s JOINED WITHIN 30 DAYS)",
+            "(s CLIPPED FROM '2019-01-01')",
+            "(s CLIPPED TO '2022-12-31')",
+            "((FIRST s) LASTING UNTIL ITS END)",
+            "((s AND 'later' EVER AFTER IT) LASTING UNTIL ITS END)",
+            "((s THEN 'later') LASTING UNTIL ITS END)",
+            "((s OR 'visit') JOINED WITHIN 30 DAYS)",
+            "(s OR ('visit' CLIPPED " + wide + "))")) {
+      assertMembers(head + "'dx' AND DURING " + spans, inside);
+      assertMembers(head + "'dx' AND 'stay' IN THE SAME SPAN OF " + spans, inside);
+      assertMembers(head + "'stay' AND 'dx' WHOLLY IN THE SAME SPAN OF " + spans, inside);
+      assertMembers(
+          head + "'later' AND DURING ('dx' LASTING UNTIL THE END OF " + spans + ")", outside);
+    }
+  }
+
+  @Test
+  void anotherBranchOrAJoinedGapOrALaterExitHoldsTheDateBesideAClip() {
+    for (String patient : List.of("alone", "branch", "gap")) {
+      given(
+          patient + " stay 2021-01-02T12:00-08:00 2021-01-03T20:00-08:00",
+          patient + " dx 2021-01-04");
+    }
+    given("branch visit 2021-01-04 2021-01-04", "gap visit 2021-01-04T06:00Z 2021-01-04T07:00Z");
+    String during = "DEFINE s = 'stay' CLIPPED TO '2021-01-03'; 'dx' AND DURING ";
+    assertMembers(during + "(s OR 'visit')", "branch");
+    assertMembers(during + "((s OR 'visit') JOINED WITHIN 1 DAY)", "branch", "gap");
+    assertMembers(during + "(s LASTING UNTIL 1 DAY AFTER ITS END)", "alone", "branch", "gap");
+  }
+
+  @Test
+  void aClipKeepsAnEntryWhoseExitIsOnAnotherZonesEveningBefore() {
+    given("p dx 2020-03-04T00:00-05:00", "p stop 2020-03-03T22:00-08:00");
+    assertMembers(
+        "'dx' AND DURING ('dx' LASTING UNTIL THE NEXT 'stop' CLIPPED FROM '2020-03-04')", "p");
+  }
+
+  @Test
+  void anEveningBetweenTwoAbuttingSpansBelongsToThatOfItsOwnDate() {
+    for (String time : List.of("09", "21")) {
+      given(
+          time + " seen 2020-01-01 2020-03-03",
+          time + " seen 2020-03-04 2020-12-31",
+          time + " dx 2020-03-03T" + time + ":00-05:00",
+          time + " before 2020-02-01",
+          time + " after 2020-04-01");
+    }
+    assertMembers("'dx' AND 'before' IN THE SAME SPAN OF 'seen'", "09", "21");
+    assertMembers("'dx' AND 'after' IN THE SAME SPAN OF 'seen'");
+    assertThat(answer("'dx' LASTING UNTIL THE END OF 'seen'").values())
+        .flatMap(Member::periods)
+        .map(LocalDatesTest::dates)
+        .containsExactly("2020-03-03 2020-03-03", "2020-03-03 2020-03-03");
+  }
+
+  @Test
   void theSameSpanHoldsAllThatItsPartsDo() {
     given(
         "end stay 2021-01-01 2021-01-03",

@@ -57,6 +57,9 @@ class StudyFormsTest {
   /** Those below this end and clip periods at times with offsets. */
   private static final int ZONED = -6_000_000;
 
+  /** Those below this ask about spans whose parts have different clips. */
+  private static final int MIXED_CLIPS = -7_000_000;
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
@@ -70,7 +73,7 @@ class StudyFormsTest {
           seed >= 0
               ? generator.query()
               : seed < ZONED
-                  ? generator.queryOfZonedPeriods()
+                  ? zonedQuery(generator, seed)
                   : seed < OF_SITES
                       ? queryOfSites(generator.askingAbout(SITES), seed)
                       : seed < DATED
@@ -96,6 +99,10 @@ class StudyFormsTest {
         assertThat(refusal).as(text).hasMessageContaining("steps and guards");
         return Optional.empty();
       }
+    }
+
+    private static String zonedQuery(StudyGenerator generator, int seed) {
+      return seed < MIXED_CLIPS ? generator.queryOfMixedClips() : generator.queryOfZonedPeriods();
     }
 
     private static String queryOfSites(StudyGenerator generator, int seed) {
@@ -152,6 +159,7 @@ class StudyFormsTest {
 
   private static Stream<Case> cases(int share) {
     return Streams.concat(
+            IntStream.range(MIXED_CLIPS - SEEDS / share / 10, MIXED_CLIPS),
             IntStream.range(ZONED - SEEDS / share / 3, ZONED),
             IntStream.range(MIXED - SEEDS / share / 4, MIXED),
             IntStream.range(OF_SITES - SEEDS / share, OF_SITES),

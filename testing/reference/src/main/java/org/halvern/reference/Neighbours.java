@@ -14,8 +14,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.halvern.model.query.Anchor;
@@ -172,21 +172,17 @@ final class Neighbours {
     }
     found = found.filter(row -> lies(row, guard.where(), step));
     for (Guard.Clip clip : guard.clips()) {
-      List<StepMatch> parts = Steps.spanAround(steps.wholes(clip.spans()), step.from());
-      List<StepMatch> dates = Steps.spanAround(steps.outToDates(clip.spans()), step.from());
-      Predicate<Moment> lastsUntil =
-          edge ->
-              Stream.of(parts, dates)
-                  .allMatch(span -> span.stream().anyMatch(part -> edge.isAtOrBefore(part.to())));
+      List<StepMatch> parts = steps.spanAround(clip.spans(), step.from());
+      BiPredicate<Moment, Moment> holds =
+          (from, to) ->
+              parts.stream().anyMatch(part -> part.from().startsBy(from))
+                  && parts.stream().anyMatch(part -> to.isAtOrBefore(part.to()))
+                  && steps.clips().allow(clip.spans(), from, to);
       found =
           found.filter(
               row ->
-                  Stream.of(parts, dates)
-                          .allMatch(
-                              span ->
-                                  span.stream().anyMatch(part -> part.from().startsBy(row.from())))
-                      && lastsUntil.test(row.from())
-                      && (!clip.wholly() || lastsUntil.test(row.to())));
+                  holds.test(row.from(), row.from())
+                      && (!clip.wholly() || holds.test(row.from(), row.to())));
     }
     Stream<?> counted =
         guard.tally() == Guard.Tally.EVENTS ? found : found.map(keyOf(guard)).distinct();

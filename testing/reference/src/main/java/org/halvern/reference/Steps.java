@@ -31,7 +31,7 @@ final class Steps {
   private final IdentityHashMap<Pattern, List<StepMatch>> matches = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<StepMatch>> storedRows = new IdentityHashMap<>();
   private final IdentityHashMap<Pattern, List<List<StepMatch>>> united = new IdentityHashMap<>();
-  private final IdentityHashMap<Pattern, List<List<StepMatch>>> stretched = new IdentityHashMap<>();
+  private final Clips clips = new Clips(this);
   private final Neighbours neighbours = new Neighbours(this);
 
   /**
@@ -104,10 +104,9 @@ final class Steps {
     return switch (spans) {
       case Pattern.Periods periods -> {
         List<StepMatch> parts = unjoined(periods).toList();
-        Moment last = Moment.utc(periods.clipDates().max());
-        Stream<StepMatch> ended = parts.stream().filter(part -> part.to().isAtOrBefore(last));
         yield periods.isClipped()
-            ? clipped(Stream.concat(ended, Spans.joined(parts.stream(), periods.gap())), periods)
+            ? clipped(
+                Stream.concat(parts.stream(), Spans.joined(parts.stream(), periods.gap())), periods)
             : Spans.united(parts.stream(), periods.gap()).stream();
       }
       case Pattern.Alternatives(List<Pattern> branches) -> branches.stream().flatMap(this::spans);
@@ -154,7 +153,10 @@ final class Steps {
   private Optional<Moment> time(StepMatch entry, Exit exit) {
     return switch (exit) {
       case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).plus(seconds));
-      case Exit.SpanEnd(Pattern spans) -> holding(spans, entry.from()).map(StepMatch::to);
+      case Exit.SpanEnd(Pattern spans) ->
+          holder(wholes(spans), entry.from())
+              .filter(_ -> clips.allow(spans, entry.from(), entry.from()))
+              .map(StepMatch::to);
       case Exit.Next(Pattern term) ->
           after(entry.start() - 1, rows(term, Guard.Tally.INSTANTS)).stream()
               .map(StepMatch::from)
@@ -162,63 +164,42 @@ final class Steps {
     };
   }
 
-  private Optional<StepMatch> holding(Pattern spans, Moment moment) {
-    return Moment.extreme(holding(spans, moment, moment).toList(), StepMatch::to, true);
+  /** Of the spans that hold the moment, one that starts on a later date is the last choice. */
+  static Optional<StepMatch> holder(List<List<StepMatch>> wholes, Moment moment) {
+    List<StepMatch> all = holding(wholes, moment, moment).toList();
+    List<StepMatch> begun =
+        all.stream().filter(span -> span.start() < moment.date() + Times.SECONDS_PER_DAY).toList();
+    return Moment.extreme(begun.isEmpty() ? all : begun, StepMatch::to, true);
   }
 
-  private Stream<StepMatch> holding(Pattern spans, Moment from, Moment to) {
-    return holding(outToDates(spans), from, to).findAny().isPresent()
-        ? holding(wholes(spans), from, to)
-        : Stream.empty();
+  private boolean holds(Pattern spans, Moment from, Moment to) {
+    return holding(wholes(spans), from, to).findAny().isPresent() && clips.allow(spans, from, to);
   }
 
-  private static Stream<StepMatch> holding(List<List<StepMatch>> wholes, Moment from, Moment to) {
+  static Stream<StepMatch> holding(List<List<StepMatch>> wholes, Moment from, Moment to) {
     return wholes.stream()
         .flatMap(List::stream)
         .filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
   }
 
   /** The parts of the span that holds the moment, if one does. */
-  static List<StepMatch> spanAround(List<List<StepMatch>> wholes, Moment moment) {
-    return Moment.extreme(holding(wholes, moment, moment).toList(), StepMatch::to, true)
+  List<StepMatch> spanAround(Pattern spans, Moment moment) {
+    List<List<StepMatch>> wholes = wholes(spans);
+    return holder(wholes, moment)
+        .filter(_ -> clips.allow(spans, moment, moment))
         .flatMap(part -> wholes.stream().filter(whole -> whole.contains(part)).findFirst())
         .orElse(List.of());
   }
 
+  Clips clips() {
+    return clips;
+  }
+
   List<List<StepMatch>> wholes(Pattern spans) {
-    return unitedOnce(united, spans, this::spans);
-  }
-
-  /** The spans hold only what these do too, and so nothing outside the dates of a clip. */
-  List<List<StepMatch>> outToDates(Pattern spans) {
-    return unitedOnce(stretched, spans, this::stretched);
-  }
-
-  private Stream<StepMatch> stretched(Pattern spans) {
-    return switch (spans) {
-      case Pattern.Periods periods when !periods.clipDates().equals(Range.ALWAYS) -> {
-        long pastAllZones = 2 * Times.SECONDS_PER_DAY;
-        long back = periods.clipDates().min() > -FOREVER ? pastAllZones : 0;
-        long on = periods.clipDates().max() < FOREVER ? pastAllZones : 0;
-        yield clipped(
-            spans(periods)
-                .map(span -> StepMatch.period(span.from().plus(-back), span.to().plus(on))),
-            periods);
-      }
-      case Pattern.Alternatives(List<Pattern> branches) ->
-          branches.stream().flatMap(this::stretched);
-      default -> spans(spans);
-    };
-  }
-
-  private static List<List<StepMatch>> unitedOnce(
-      IdentityHashMap<Pattern, List<List<StepMatch>>> known,
-      Pattern spans,
-      Function<Pattern, Stream<StepMatch>> parts) {
-    List<List<StepMatch>> all = known.get(spans);
+    List<List<StepMatch>> all = united.get(spans);
     if (all == null) {
-      all = Spans.wholes(parts.apply(spans));
-      known.put(spans, all);
+      all = Spans.wholes(spans(spans));
+      united.put(spans, all);
     }
     return all;
   }
@@ -257,9 +238,7 @@ final class Steps {
       case Guard.Age age -> timeline.hasAge(age, row.from());
       case Guard.Counted counted -> counted.count().admits(neighbours.count(counted, row));
       case Guard.During(Pattern spans, Anchor from, Range offsets) ->
-          holding(spans, row.at(from).plus(offsets.min()), row.at(from).plus(offsets.max()))
-              .findAny()
-              .isPresent();
+          holds(spans, row.at(from).plus(offsets.min()), row.at(from).plus(offsets.max()));
       case Guard.Timed(Anchor edge, Range range, boolean relative, int ahead) ->
           relative
               ? lies(row.forLength(edge), row.from(), range, false)

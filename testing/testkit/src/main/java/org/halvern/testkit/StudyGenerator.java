@@ -379,6 +379,30 @@ public final class StudyGenerator {
         code() + " AND DURING " + periods);
   }
 
+  /** Asks what spans hold whose parts are clipped to different dates. */
+  public String queryOfMixedClips() {
+    String spans = mixedClips(1 + random.nextInt(2));
+    return code()
+        + pick(
+            " AND DURING " + spans,
+            " AND NOT DURING " + spans + " FROM 5 HOURS BEFORE TO 5 HOURS AFTER " + anchor(),
+            " AND %s%s IN THE SAME SPAN OF %s".formatted(code(), pick("", " WHOLLY"), spans),
+            " LASTING UNTIL THE END OF " + spans + " CLIPPED FROM \"" + date() + '"');
+  }
+
+  private String mixedClips(int depth) {
+    String entries =
+        depth == 0 ? code() : "(%s OR %s)".formatted(mixedClips(depth - 1), mixedClips(0));
+    String periods =
+        "(%s LASTING UNTIL %s%s%s)"
+            .formatted(
+                entries,
+                pick("ITS END", "ITS END", "12 HOURS AFTER " + anchor()),
+                pick("", " JOINED WITHIN 1 DAY"),
+                pick("", " CLIPPED FROM \"%s\"", " CLIPPED TO \"%s\"").formatted(date()));
+    return depth == 0 ? periods : pick(entries, periods);
+  }
+
   private String zonedTime() {
     return "\"%sT%s%s\""
         .formatted(date(), pick("00:00", "12:00", "20:00"), pick("+09:00", "-05:00", "+05:30"));

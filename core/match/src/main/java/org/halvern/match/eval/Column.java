@@ -22,4 +22,14 @@ public record Column(long[] values, long offset, boolean sorted, long @Nullable 
   long dating(int row) {
     return datings == null ? 0 : datings[row];
   }
+
+  /** See {@link org.halvern.match.plan.Op.Local}. */
+  Column local(boolean late, int size, Scratch scratch) {
+    long[] times = scratch.longs(size);
+    for (int row = 0; row < size; row++) {
+      times[row] =
+          late ? Datings.clock(get(row), dating(row)) : Datings.local(get(row), dating(row));
+    }
+    return new Column(times, 0, false);
+  }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
+import org.halvern.model.Times;
 
 /** Works out an {@link Op.Cover}. */
 final class Covers {
@@ -30,16 +31,14 @@ final class Covers {
       return byInstants(rows, spans, at, cover, scratch);
     }
     var covers = new Covers(spans, at, rows.size, scratch);
-    long[] timed = covers.holding(false);
-    long[] dated = covers.holding(true);
+    long[] holders = covers.holders(cover.prefersOwnDate());
     if (cover.reach() != null && spans.datings != null) {
-      return covers.reaches(
-          rows, cover, row -> covers.endingLast((int) timed[row], (int) dated[row]));
+      return covers.reaches(rows, cover, row -> (int) holders[row]);
     }
     long[] edges = scratch.longs(rows.size);
     long[] datings = spans.datings == null ? null : scratch.longs(rows.size);
     for (int row = 0; row < rows.size; row++) {
-      int span = covers.endingLast((int) timed[row], (int) dated[row]);
+      int span = (int) holders[row];
       edges[row] =
           span >= 0
               ? (cover.end() ? spans.endsOrStarts() : spans.starts)[span]
@@ -125,18 +124,46 @@ final class Covers {
     return new Column(found, 0, false);
   }
 
-  /** For each time, the span that holds it and ends last with that kind of end, or -1. */
-  private long[] holding(boolean ofDateEnds) {
-    long[] found = scratch.longs(size);
-    Arrays.fill(found, 0, size, -1);
-    improve(found, ofDateEnds, false);
-    if (spans.datings != null) {
-      improve(found, ofDateEnds, true);
+  /** For each time, the span that holds it, or -1. */
+  private long[] holders(boolean prefersOwnDate) {
+    long[] found = holding(at);
+    if (prefersOwnDate && spans.datings != null && at.datings() != null) {
+      long[] byOwnDate = scratch.longs(size);
+      for (int row = 0; row < size; row++) {
+        long nextDate = Datings.dateOfKey(at.get(row), at.dating(row)) + Times.SECONDS_PER_DAY;
+        byOwnDate[row] = Math.min(at.get(row), nextDate - 1);
+      }
+      long[] preferred = holding(new Column(byOwnDate, 0, false));
+      for (int row = 0; row < size; row++) {
+        found[row] = preferred[row] >= 0 ? preferred[row] : found[row];
+      }
+      List.of(preferred, byOwnDate).forEach(scratch::release);
     }
     return found;
   }
 
-  private void improve(long[] found, boolean ofDateEnds, boolean ofFirstDates) {
+  /** For each time, the span that ends last of those that hold it and start by then, or -1. */
+  private long[] holding(Column startedBy) {
+    long[] found = holding(startedBy, false);
+    long[] dated = holding(startedBy, true);
+    for (int row = 0; row < size; row++) {
+      found[row] = endingLast((int) found[row], (int) dated[row]);
+    }
+    scratch.release(dated);
+    return found;
+  }
+
+  private long[] holding(Column startedBy, boolean ofDateEnds) {
+    long[] found = scratch.longs(size);
+    Arrays.fill(found, 0, size, -1);
+    improve(found, startedBy, ofDateEnds, false);
+    if (spans.datings != null) {
+      improve(found, startedBy, ofDateEnds, true);
+    }
+    return found;
+  }
+
+  private void improve(long[] found, Column startedBy, boolean ofDateEnds, boolean ofFirstDates) {
     long[] latest = scratch.longs(spans.size);
     latest[0] = -1;
     for (int span = 0; span < spans.size; span++) {
@@ -147,7 +174,8 @@ final class Covers {
     }
     if (latest[spans.size] >= 0) {
       long[] ranks = scratch.longs(size);
-      Sweeps.ranks(spans, ofFirstDates ? localTimes() : at, 1, size, ranks);
+      Sweeps.ranks(
+          spans, ofFirstDates ? at.local(false, size, scratch) : startedBy, 1, size, ranks);
       for (int row = 0; row < size; row++) {
         int span = (int) latest[(int) ranks[row]];
         found[row] = endingLast((int) found[row], lastsUntil(span, row) ? span : -1);
@@ -155,14 +183,6 @@ final class Covers {
       scratch.release(ranks);
     }
     scratch.release(latest);
-  }
-
-  private Column localTimes() {
-    long[] times = scratch.longs(size);
-    for (int row = 0; row < size; row++) {
-      times[row] = Datings.local(at.get(row), at.dating(row));
-    }
-    return new Column(times, 0, false);
   }
 
   private boolean lastsUntil(int span, int row) {

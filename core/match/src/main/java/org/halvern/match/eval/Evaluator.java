@@ -282,6 +282,8 @@ public final class Evaluator {
         case Op.Fixed fixed -> fixed(fixed);
         case Op.AsExit exit -> PeriodEnds.asExits(rows, time(exit.time()), scratch);
         case Op.EndForLength _ -> PeriodEnds.forLengths(rows, compute(new Op.Own(true)), scratch);
+        case Op.Local local -> time(local.time()).local(local.late(), size, scratch);
+        case Op.Provided provided -> provided(test(provided.test()), time(provided.time()));
         case Op.Plus plus -> {
           Column of = time(plus.time());
           yield new Column(of.values(), of.offset() + plus.seconds(), of.sorted(), of.datings());
@@ -306,6 +308,18 @@ public final class Evaluator {
         Arrays.fill(datings, 0, size, Datings.of(Datings.TIMED, 0, op.ahead()));
       }
       return new Column(origins(), op.time(), true, datings);
+    }
+
+    private Column provided(long[] passes, Column times) {
+      long[] datings = times.datings() == null ? null : scratch.longs(size);
+      for (int row = 0; row < size; row++) {
+        boolean isFound = passes[row] != 0;
+        passes[row] = isFound ? times.get(row) : Keys.origin(rows.starts[row]) + Keys.NEVER;
+        if (datings != null) {
+          datings[row] = isFound ? times.dating(row) : 0;
+        }
+      }
+      return new Column(passes, 0, false, datings);
     }
 
     private long[] origins() {

@@ -252,6 +252,8 @@ public final class Blur {
           Op.AfterEnd _,
           Op.AsExit _,
           Op.EndForLength _,
+          Op.Local _,
+          Op.Provided _,
           Op.Cover _,
           Op.NarrowCount _ ->
           throw new IllegalArgumentException("only a plain chain can be blurred");

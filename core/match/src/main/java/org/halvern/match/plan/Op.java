@@ -145,6 +145,18 @@ public sealed interface Op {
   @AddedIn(8)
   record EndForLength() implements Time {}
 
+  /**
+   * The time on its own clock, as an instant.
+   *
+   * @param late whether a date alone is its day's last second, and not its first
+   */
+  @AddedIn(8)
+  record Local(int time, boolean late) implements Time {}
+
+  /** The time for a row that passes the test. For another it is not found. */
+  @AddedIn(8)
+  record Provided(int test, int time) implements Time {}
+
   record Plus(int time, long seconds) implements Time {}
 
   record Extreme(boolean greatest, List<Integer> of) implements Time {}
@@ -159,8 +171,16 @@ public sealed interface Op {
    * The start or end of the {@link United} span that holds {@code at}, if one does.
    *
    * @param reach null for the edge of the part that ends last
+   * @param prefersOwnDate whether a span that starts on a later date yields to another. West of
+   *     UTC, an evening lies both in a span that is dated to that day and in one from the next.
    */
-  record Cover(int joined, int at, boolean end, long orElse, @AddedIn(8) @Nullable Reach reach)
+  record Cover(
+      int joined,
+      int at,
+      boolean end,
+      long orElse,
+      @AddedIn(8) @Nullable Reach reach,
+      @AddedIn(8) boolean prefersOwnDate)
       implements Time {}
 
   /** A united span can have an edge that is a time, and another that is a date alone. */
@@ -213,6 +233,8 @@ public sealed interface Op {
     return switch (this) {
       case Select _, Own _, AfterEnd _, OwnDate _, Fixed _, EndForLength _ -> List.of();
       case AsExit exit -> List.of(exit.time());
+      case Local local -> List.of(local.time());
+      case Provided provided -> List.of(provided.test(), provided.time());
       case United united -> List.of(united.of());
       case Clip clip -> List.of(clip.of());
       case Union union -> union.of();

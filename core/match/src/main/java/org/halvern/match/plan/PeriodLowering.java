@@ -13,7 +13,8 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 
 /** What entries and exits mean, as operators. */
-record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences) {
+record PeriodLowering(
+    ProgramBuilder ops, StepLowering steps, ClipLowering clips, Lowering sequences) {
   /** A pattern whose matches all start at one step. */
   private record Headed(Pattern head, Pattern whole) {
     Headed in(UnaryOperator<Pattern> outer) {
@@ -97,12 +98,10 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
   }
 
   private int endOf(Pattern spans, boolean dated) {
-    int end = ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER, null));
-    // Outside the dates this start never comes. Otherwise it is set back, so that the end is later.
-    return steps
-        .outToDates(spans)
-        .map(dates -> ops.add(new Op.Cover(dates, ops.start(), false, NEVER, null)))
-        .map(start -> ops.extreme(true, List.of(end, ops.plus(start, -FOREVER / 2))))
+    int end = ops.cover(steps.united(spans, dated), ops.start(), true, NEVER, null);
+    return clips
+        .allows(spans, ops.start(), ops.start())
+        .map(test -> ops.add(new Op.Provided(test, end)))
         .orElse(end);
   }
 

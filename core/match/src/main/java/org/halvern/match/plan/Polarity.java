@@ -101,6 +101,9 @@ final class Polarity {
         int more = mayShrink || fallsBack ? either : cover.end() ? direction : flip(direction);
         yield rows(cover.joined(), more, more) | visit(cover.at(), either, 0);
       }
+      case Op.Local local -> visit(local.time(), either, 0);
+      case Op.Provided provided ->
+          visit(provided.test(), flip(direction), 0) | visit(provided.time(), direction, 0);
       case Op.Birthday birthday -> visit(birthday.birth(), either, 0);
       case Op.InOrder order -> window(order.earlier(), order.later(), direction);
       case Op.Count count ->

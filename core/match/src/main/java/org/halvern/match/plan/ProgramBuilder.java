@@ -13,6 +13,7 @@ import org.halvern.model.Refusal;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Program}. Equal parts get one number, and so are worked out once. */
 final class ProgramBuilder {
@@ -149,6 +150,20 @@ final class ProgramBuilder {
 
   int not(int test) {
     return add(new Op.Not(test));
+  }
+
+  int all(List<Integer> tests) {
+    return tests.size() == 1
+        ? tests.getFirst()
+        : add(new Op.Some(tests.size(), List.copyOf(tests)));
+  }
+
+  int any(List<Integer> tests) {
+    return add(new Op.Some(1, List.copyOf(tests)));
+  }
+
+  int cover(int united, int at, boolean end, long orElse, Op.@Nullable Reach reach) {
+    return add(new Op.Cover(united, at, end, orElse, reach, /* prefersOwnDate= */ true));
   }
 
   int either(int test, int other) {

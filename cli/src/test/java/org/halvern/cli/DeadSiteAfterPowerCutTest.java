@@ -40,7 +40,7 @@ final class DeadSiteAfterPowerCutTest {
     assertThat(ask()).isInstanceOf(Answer.Incomplete.class);
     assertThat(CLUSTER.run("audit").succeeded().out()).contains("stop-waiting");
     assertThat(CLUSTER.run("retire-site", "--site", "c", "--yes").err())
-        .contains("may be the last to know");
+        .containsSubsequence("Waiting up to a minute", "may be the last to know");
     CLUSTER.run("withdraw", "p-a").succeeded();
 
     CLUSTER.run("up").succeeded();

@@ -62,7 +62,8 @@ public final class RetireSiteCommand extends LedgerCommand {
       throw new Refusal(Refusal.Kind.CONFLICT, "site " + site + " is the network's last site");
     }
     JsonNode retired =
-        admin("POST", Map.of("loseWithdrawals", loseWithdrawals), "sites", site, "retire");
+        adminSayingWhyItWaits(
+            "POST", Map.of("loseWithdrawals", loseWithdrawals), "sites", site, "retire");
     out().println("Site " + site + " is retired.");
     pins.forEach(pin -> out().println("This pinned snapshot now answers incomplete: " + pin));
     List<String> unlogged = retired.path("unloggedAt").valueStream().map(JsonNode::asText).toList();

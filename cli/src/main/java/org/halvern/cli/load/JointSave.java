@@ -49,7 +49,8 @@ final class JointSave {
   /** For calls that upload nothing. */
   static final int CALLS_AT_ONCE = 64;
 
-  private static final int SECONDS_BETWEEN_RENEWALS = 60;
+  /** While an erasure waits, a site drops a share that has not been renewed for 50 s. */
+  private static final int SECONDS_BETWEEN_RENEWALS = 15;
 
   private final List<SiteShare> shares;
   private final boolean areSitesApart;

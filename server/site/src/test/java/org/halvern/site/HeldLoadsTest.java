@@ -12,6 +12,7 @@ import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Event;
+import org.halvern.node.Deadline;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.PatientTable;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A site's share of a dealt load, which waits for the other sites and lists their patients too. */
 class HeldLoadsTest {
   private static final Duration ORPHAN_AGE = Duration.ofSeconds(4);
+  private static final String WITHDRAWALS = "/v1/admin/withdrawals";
 
   @Test
   void oneThatIsRenewedOutlastsOneThatIsNot(@TempDir Path root) throws Exception {
@@ -38,6 +40,36 @@ class HeldLoadsTest {
 
       a.send("POST", renewed + "?generation=0", "").expect(200);
       a.send("PUT", left + "?step=1&seal", "").expect(409);
+    }
+  }
+
+  @Test
+  void anErasureDoesNotWaitOutTheShareOfAKilledCommand(@TempDir Path root) throws Exception {
+    var age = Duration.ofSeconds(24);
+    try (var cluster =
+        new TestCluster(root, List.of("a"), 1, with(TestCluster.SMALL.memory(), age))) {
+      NodeClient a = cluster.at("a-1");
+      NodeClient ledger = cluster.at(TestCluster.LEDGER);
+      String renewed = hold(a, "renewed");
+      Deadline orphaned = Deadline.after(age);
+      String left = hold(a, "left");
+      var steps = new int[1];
+
+      String erase = "{\"patients\": [\"gone\"], \"erase\": true}";
+      ledger.persistently(node -> node.send("POST", WITHDRAWALS, erase)).expect(200);
+      eventually(
+          "the other is dropped",
+          () -> {
+            a.send("PUT", renewed + "?step=" + ++steps[0], "").expect(200);
+            return cluster.site("a-1").contents().loads().size() < 2;
+          });
+
+      assertThat(orphaned.passed()).as("waited as for any orphan").isFalse();
+      a.send("POST", renewed + "?generation=0", "").expect(200);
+      a.send("PUT", left + "?step=1&seal", "").expect(409);
+      eventually(
+          "the erasure is complete",
+          () -> ledger.send("GET", WITHDRAWALS, "").json().path("complete").asBoolean());
     }
   }
 
@@ -78,7 +110,11 @@ class HeldLoadsTest {
   }
 
   private static SiteSettings with(MemoryLimit memory) {
+    return with(memory, ORPHAN_AGE);
+  }
+
+  private static SiteSettings with(MemoryLimit memory, Duration orphanAge) {
     SiteSettings small = TestCluster.SMALL;
-    return new SiteSettings(small.store(), memory, 64 << 20, 4, ORPHAN_AGE, small.scrubInterval());
+    return new SiteSettings(small.store(), memory, 64 << 20, 4, orphanAge, small.scrubInterval());
   }
 }

@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.HoldLoad;
+import org.halvern.site.proto.WithdrawalsState;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 
@@ -28,12 +30,15 @@ public final class LeaderChores {
   /** A command pledges all shares within moments, and other loads wait meanwhile. */
   private static final Duration LONGEST_PLEDGE = Duration.ofSeconds(20);
 
+  /** An erasure waits for all loads, so then an orphan is dropped so many times sooner. */
+  private static final int HASTE_FOR_ERASURE = 6;
+
   private final SiteLog log;
   private final SiteState state;
   private final Reporter reporter;
   private final IntSupplier ledgerEpoch;
   private final Duration orphanAge;
-  private final Map<HoldLoad, Deadline> orphanedAt = new HashMap<>();
+  private final Map<HoldLoad, Stopwatch> silences = new HashMap<>();
   private Deadline idleReport = Deadline.now();
   private String lastDeal = "";
   private Deadline endOfDeal = Deadline.now();
@@ -61,7 +66,7 @@ public final class LeaderChores {
     if (log.replica().isLeader()) {
       Contents contents = state.contents();
       Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
-      dropOrphans(contents.loads().prepared(), deadline);
+      dropOrphans(contents, deadline);
       report(contents, deadline);
       respell(contents, deadline);
       contents.notes().waitingShare().ifPresent(share -> withdrawIfOld(share, deadline));
@@ -116,10 +121,18 @@ public final class LeaderChores {
     }
   }
 
-  private void dropOrphans(List<HoldLoad> prepared, Deadline deadline) {
-    orphanedAt.keySet().retainAll(prepared);
+  private void dropOrphans(Contents contents, Deadline deadline) {
+    List<HoldLoad> prepared = contents.loads().prepared();
+    WithdrawalsState erasure = contents.withdrawals().progress();
+    boolean erasureWaits = erasure.getOrderedAt() > erasure.getScrubbedThrough();
+    silences.keySet().retainAll(prepared);
     for (HoldLoad load : prepared) {
-      if (orphanedAt.computeIfAbsent(load, _ -> Deadline.after(orphanAge)).passed()) {
+      Duration silence = silences.computeIfAbsent(load, _ -> Stopwatch.createStarted()).elapsed();
+      // A load that a replica still works on cannot be renewed yet.
+      if (silence.compareTo(orphanAge) >= 0
+          || (erasureWaits
+              && silence.multipliedBy(HASTE_FOR_ERASURE).compareTo(orphanAge) >= 0
+              && !log.siblings().anyLoads())) {
         log.record(Command.newBuilder().setDropLoad(load.getLoadId()), deadline);
       }
     }

@@ -2,9 +2,11 @@ package org.halvern.site.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -13,9 +15,11 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.source.SourceNames;
@@ -25,7 +29,10 @@ import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.IdChange;
 import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.MergedAway;
+import org.halvern.site.proto.PatientIdsChoice;
+import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.storage.EventStore;
 import org.halvern.storage.PatientTable;
 
 /**
@@ -58,21 +65,29 @@ public final class KeptMerges {
    * Where older versions have the events that merges and changes of ids have since given to erased
    * patients.
    */
-  public List<MergedAway> intoErased(String site, PatientTable table, Withdrawals list) {
+  public List<MergedAway> intoErased(
+      String site, EventStore store, Map<String, Source> known, Withdrawals list) {
+    PatientTable table = store.patients();
     SetMultimap<ByteString, Merge> byRecord =
         LinkedHashMultimap.create(
             leadingTo(key -> list.entryOf(key.asReadOnlyByteBuffer()).isErased(), all));
     SetMultimap<List<String>, Integer> found = LinkedHashMultimap.create();
+    Supplier<BitSet> localElsewhere = Suppliers.memoize(() -> localElsewhere(store, known));
     for (IdChange change : Sets.filter(idChanges, sure -> sure.getFormerSourcesCount() > 0)) {
+      BitSet renamed = BitSet.valueOf(change.getPatients().toByteArray());
+      // Another source may have taken the change back, and the network's ids be strangers'.
+      if (leadsToNetworkIds(change, known) && isUnloaded(change.getSource(), known)) {
+        renamed.andNot(localElsewhere.get());
+      }
       List<String> sources = storedNamesOf(change.getFormerSourcesList().stream());
       Set<ByteString> formerNames = new HashSet<>();
       forEachNamed(
-          BitSet.valueOf(change.getPatients().toByteArray()).stream(),
+          renamed.stream(),
           table,
           (name, number) -> {
-            String renamed = Texts.underOtherIds(name, site);
-            if (list.erases(renamed)
-                || (!byRecord.isEmpty() && byRecord.containsKey(keyOf(renamed)))) {
+            String present = Texts.underOtherIds(name, site);
+            if (list.erases(present)
+                || (!byRecord.isEmpty() && byRecord.containsKey(keyOf(present)))) {
               found.put(sources, number);
               formerNames.add(keyOf(name));
             }
@@ -96,6 +111,27 @@ public final class KeptMerges {
                     .addAllPatients(found.get(sources))
                     .build())
         .toList();
+  }
+
+  /** The patients of the sources that have not given up local ids. */
+  private BitSet localElsewhere(EventStore store, Map<String, Source> known) {
+    Set<String> others = new HashSet<>(known.keySet());
+    idChanges.stream()
+        .filter(change -> leadsToNetworkIds(change, known))
+        .forEach(change -> change.getFormerSourcesList().forEach(others::remove));
+    return store.patientsEverIn(Set.copyOf(storedNamesOf(others.stream())));
+  }
+
+  private static boolean leadsToNetworkIds(IdChange change, Map<String, Source> known) {
+    return known.getOrDefault(change.getSource(), Source.getDefaultInstance()).getIds()
+        != PatientIdsChoice.PATIENT_IDS_LOCAL;
+  }
+
+  private static boolean isUnloaded(String name, Map<String, Source> known) {
+    return Maps.filterValues(known, Sources::holdsRows).entrySet().stream()
+        .noneMatch(
+            heir ->
+                heir.getKey().equals(name) || heir.getValue().getFormerNamesList().contains(name));
   }
 
   private static void forEachNamed(

@@ -64,7 +64,10 @@ public final class PatientEraser {
     PatientTable table = contents.store().patients();
     List<Integer> patients = toErase(table, list);
     List<MergedAway> mergedAway =
-        contents.sources().merges().intoErased(keeper.site(), table, list);
+        contents
+            .sources()
+            .merges()
+            .intoErased(keeper.site(), contents.store(), contents.sources().all(), list);
     if (contents.isReplaced()) {
       // The numbers may be those of another history.
       return;

@@ -5,5 +5,5 @@
 - **Cause.** Every undo counted as the admin's word that the record is a stranger to its unsure links.
 - **Fix.** The undo of a record's own withdrawal denies only a merge that its site has overruled.
 - **Wrong guess.** That it should deny none. `anOverruledMergeStopsOnceAndNoUndoCrossesIt` failed.
-- **Cost.** A stranger who had withdrawn too takes a second undo. So a repeated command also shows the record.
+- **Cost.** A stranger who had withdrawn too took a second undo, [which was a bug too](repeated-undo-shows-linked-record.md).
 - **Tests.** The two `WithdrawnMergesTest.anUndoLeavesTheWithdrawalOf…`.

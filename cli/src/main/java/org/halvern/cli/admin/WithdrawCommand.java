@@ -51,6 +51,13 @@ public final class WithdrawCommand extends LedgerCommand {
   private boolean undo;
 
   @Option(
+      names = "--other-person",
+      description =
+          "With --undo: they are not the withdrawn patients who are linked with them by a change"
+              + " of --ids, or by a merge that no site vouches for.")
+  private boolean otherPerson;
+
+  @Option(
       names = {"-f", "--file"},
       paramLabel = "FILE",
       description = "Reads pseudonyms from this file, one on each line.")
@@ -66,6 +73,8 @@ public final class WithdrawCommand extends LedgerCommand {
   public Integer call() throws IOException, InterruptedException {
     if (erase && undo) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "give --erase or --undo, not both");
+    } else if (otherPerson && !undo) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "--other-person needs --undo");
     }
     List<String> patients = patients();
     var batches = new WithdrawalBatches(patients);
@@ -76,7 +85,12 @@ public final class WithdrawCommand extends LedgerCommand {
       if (undo && batches.areSeveral()) {
         batches.requireNoneErasedIn(withdrawals.list());
       }
-      List<Carried> carried = batches.send(some -> withdrawals.change(order, some));
+      List<Carried> carried =
+          batches.send(
+              some ->
+                  otherPerson
+                      ? withdrawals.undoForOtherPeople(some)
+                      : withdrawals.change(order, some));
       List<String> unknown = all(carried, Carried::unknown);
       String count = counted(patients.size() - unknown.size(), "patient");
       out()
@@ -89,7 +103,8 @@ public final class WithdrawCommand extends LedgerCommand {
               });
       list("Also recorded, though no site is known to have them", "unknown pseudonym", unknown);
       list(
-          "Still hidden, until a linked record's own withdrawal is undone too",
+          "Still hidden, until a linked record's own withdrawal is undone too"
+              + (otherPerson ? "" : " (for a stranger with the same id, add --other-person)"),
           "patient",
           all(carried, Carried::stillHidden));
       reportMerged(carried);

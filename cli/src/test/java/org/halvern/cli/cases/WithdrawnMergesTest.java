@@ -431,6 +431,86 @@ final class WithdrawnMergesTest {
   }
 
   @Test
+  void aRestoredFormerNameWithItsOwnWithdrawalHoldsAnErasureUp(@TempDir Path own)
+      throws IOException {
+    try (var sites = new Hospitals(own)) {
+      String former = "local:a:" + id("new");
+      sites.load(twoRecords(), "--ids", "local").succeeded();
+      Path backup = sites.backUp();
+      sites.load(twoRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+      sites.run("withdraw", former).succeeded();
+      sites.run("withdraw", "--erase", id("new")).succeeded();
+      sites.restore(backup);
+
+      Run repeat = sites.run("withdraw", "--erase", id("new"));
+      assertThat(repeat.exitCode()).isEqualTo(3);
+      assertThat(repeat.out()).contains(former);
+
+      sites.run("withdraw", "--erase", former).succeeded();
+      assertThat(sites.events()).noneMatch(event -> event.patient().endsWith(id("new")));
+    }
+  }
+
+  @Test
+  void aWithdrawalFollowsAChangeOfIdsThatARestoreHasUndone(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords(), "--ids", "network").succeeded();
+      Path backup = sites.backUp();
+      sites.load(export(patient("third"), result("r3", "third"))).succeeded();
+      sites.load(twoRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+      sites.restore(backup);
+      // This patient gets the ordinal of one whom the restore has lost.
+      String fed = id("later") + "," + Hospitals.POTASSIUM + ",2020-01-01";
+      sites.load(sites.file("patient,code,time", fed)).succeeded();
+
+      sites.run("withdraw", "local:a:" + id("old"), "local:a:" + id("later")).succeeded();
+      Run erasure = sites.run("withdraw", "--erase", "local:a:" + id("new"));
+
+      Run query = sites.run("query", "--members", "\"LOINC:2823-3\"").succeeded();
+      assertThat(membersIn(query)).containsExactly("later");
+      assertThat(erasure.exitCode()).isEqualTo(3);
+      assertThat(erasure.out()).contains("  " + id("new"));
+    }
+  }
+
+  @Test
+  void aRestoredNamesakeWhoNeverChangedIdsHoldsNoErasureUp(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords(), "--ids", "local").succeeded();
+      Path backup = sites.backUp();
+      sites.load(export(patient("third"))).succeeded();
+      sites.run("withdraw", "local:a:" + id("new")).succeeded();
+      sites.restore(backup);
+
+      sites.run("withdraw", "--erase", id("new")).succeeded();
+    }
+  }
+
+  @Test
+  void aRepeatedUndoLeavesTheWithdrawalOfANameUnderOtherIds() throws IOException {
+    load(twoRecords(), "--ids", "network").succeeded();
+    load(twoRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+    String present = "local:a:" + id("new");
+    run("withdraw", id("new"), present);
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(run("withdraw", "--undo", present).out()).contains("Still hidden");
+      assertThat(members()).containsExactly("old");
+    }
+
+    run("withdraw", "--undo", "--other-person", present);
+    assertThat(members()).containsExactly("new", "old");
+  }
+
+  @Test
+  void anUndoForAnotherPersonCrossesNoSureMerge() throws IOException {
+    load(mergedRecords()).succeeded();
+    run("withdraw", id("old"), id("new"));
+    run("withdraw", "--undo", "--other-person", id("new"));
+    assertThat(members()).isEmpty();
+  }
+
+  @Test
   void aMergeUnderFormerIdsHidesNoStrangerForGood() throws IOException {
     load(twoRecords(), "--ids", "network").succeeded();
     run("load", "--site", "b", "--source", source, twoRecords());
@@ -466,7 +546,9 @@ final class WithdrawnMergesTest {
       sites.run("load", "--site", "b", twoRecords()).succeeded();
       sites.retire("a");
       sites.run("withdraw", id("old"), id("new")).succeeded();
-      sites.run("withdraw", "--undo", id("old")).succeeded();
+      for (int repeat = 0; repeat < 2; repeat++) {
+        sites.run("withdraw", "--undo", id("old")).succeeded();
+      }
       Run query = sites.run("query", "--members", "\"LOINC:2823-3\"").succeeded();
       assertThat(membersIn(query)).isEmpty();
     }
@@ -508,6 +590,43 @@ final class WithdrawnMergesTest {
 
     assertThat(members("--snapshot", before)).containsExactly("new");
     assertThat(stored("--snapshot", between)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"same name", "new name", "new name first"})
+  void anErasureFollowsNoChangeOfIdsThatAnUnloadTookBack(String how) throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    String before = snapshot();
+    load(twoRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+    String name = how.equals("same name") ? source : source + "b";
+    if (!how.endsWith("first")) {
+      run("unload", "--site", "a", "--source", source);
+    }
+    run("load", "--site", "a", "--source", name, "--ids", "local", "--yes", twoRecords());
+    if (how.endsWith("first")) {
+      run("unload", "--site", "a", "--source", source);
+    }
+
+    run("withdraw", "--erase", id("new"));
+    run("withdraw", "--undo", "local:a:" + id("new"));
+
+    assertThat(members("--snapshot", before)).containsExactly("new", "old");
+  }
+
+  @Test
+  void anErasureFollowsAChangeOfIdsIntoAnUnloadedSource() throws IOException {
+    load(twoRecords(), "--ids", "local").succeeded();
+    String before = snapshot();
+    load(twoRecords(), "--replace", "--ids", "network", "--yes").succeeded();
+    run("unload", "--site", "a", "--source", source);
+    Path other = export(patient("third"), result("r3", "third"));
+    run("load", "--site", "a", "--source", source + "b", "--ids", "local", "--yes", other);
+
+    run("withdraw", "--erase", id("new"));
+
+    assertThat(run("export", "--site", "a", "--snapshot", before).out())
+        .contains(id("old"))
+        .doesNotContain(id("new"));
   }
 
   @Test

@@ -48,7 +48,17 @@ public record WithdrawalsClient(HalvernClient client) {
 
   /** Does as {@link #hide}, {@link #undo} or {@link #erase} would. */
   public Carried change(Withdrawals.Order order, List<String> patients) {
-    JsonNode reply = post(order, patients);
+    return carriedIn(post(order, patients));
+  }
+
+  /** Undoes, and says that they are not the people whom only an unsure link joins with them. */
+  public Carried undoForOtherPeople(List<String> patients) {
+    return carriedIn(
+        client.callLedger(
+            "POST", PATH, Map.of("patients", patients, "undo", true, "otherPerson", true)));
+  }
+
+  private static Carried carriedIn(JsonNode reply) {
     return new Carried(
         reply.path("merged").asInt(),
         ClientJson.strings(reply.path("unasked")),

@@ -9,6 +9,7 @@ import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,9 +212,11 @@ class RecoveryTest extends ThreeSites {
     assertThat(ledger.admin.tokens().getTokensList())
         .singleElement()
         .matches(StoredToken::getRevoked);
-    assertThat(ledger.audit.read("", ReadAudit.newBuilder().setLimit(9).build()).getEntriesList())
-        .extracting(AuditEntry::getNumber)
-        .containsExactly(EPOCH + 1, 1L);
+    List<AuditEntry> trail =
+        ledger.audit.read("", ReadAudit.newBuilder().setLimit(9).build()).getEntriesList();
+    long millis =
+        trail.getFirst().getTimeMillis() - Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+    assertThat(trail).extracting(AuditEntry::getNumber).containsExactly(EPOCH + millis + 1, 1L);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -228,6 +229,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   List<MergedPair> mergesLostBy(String site) {
     return locked(() -> open().mergesLostBy(site));
+  }
+
+  BitSet renamedBeforeLoss(String site) {
+    return locked(() -> open().renamedBeforeLoss(site));
   }
 
   boolean hasUnsweptNames() {

@@ -102,12 +102,15 @@ final class LinkedRecords {
       return List.of();
     }
     Withdrawals list = listOf(now);
+    BitSet lost = sites.renamingsLostBy(site);
     return NameSearch.namesAt(
         sites.machine(),
         site,
-        name ->
+        (name, ordinal) ->
             list.hides(name)
-                && in(list, NameSearch.keyOf(name)).isCarried()
+                && !list.erases(name)
+                // A rebuilt ledger has no ordinals, but a carried withdrawal shows the link too.
+                && (lost.get(ordinal) || in(list, NameSearch.keyOf(name)).isCarried())
                 && in(list, NameSearch.keyOf(Texts.underOtherIds(name, site))).isErased());
   }
 
@@ -146,9 +149,10 @@ final class LinkedRecords {
   /**
    * What an undo of these records would do. By naming a record, the admin says that it is not the
    * person at the other end of an unsure link, nor one whose erasure could never be undone. The
-   * undo of a record's own withdrawal denies only a merge that its site has overruled.
+   * undo of a record's own withdrawal denies only a merge that its site has overruled, and so does
+   * its repeat, unless the admin says that these are other people.
    */
-  Reached planUndo(Set<ByteString> named) {
+  Reached planUndo(Set<ByteString> named, boolean areOtherPeople) {
     SiteLinks.Found links = sites.around(named);
     Set<ByteString> others =
         Sets.difference(new RecordGraph(links.pairs()).recordsOf(named), named);
@@ -158,7 +162,12 @@ final class LinkedRecords {
     var sure = new RecordGraph(Iterables.filter(links.pairs(), pair -> !pair.getUnsure()));
     Set<ByteString> surelyNamed = sure.recordsOf(named);
     Set<ByteString> strangers =
-        sure.recordsOf(where(named, list, entry -> !entry.withdrewByItself()));
+        areOtherPeople
+            ? surelyNamed
+            : sure.recordsOf(
+                Sets.difference(
+                    where(named, list, entry -> !entry.withdrewByItself()),
+                    heldByAnUndo(new RecordGraph(links.pairs()), list)));
     Predicate<MergedPair> isDenied =
         pair -> {
           Set<ByteString> deniers = links.overruled().contains(pair) ? surelyNamed : strangers;
@@ -176,6 +185,21 @@ final class LinkedRecords {
         where(Sets.difference(others, held), list, Entry::isCarried),
         where(Sets.intersection(named, held), list, Entry::isHidden),
         links);
+  }
+
+  /** A withdrawal gives all linked records its ballot, so only an undo leaves a higher one. */
+  private static Set<ByteString> heldByAnUndo(RecordGraph links, Withdrawals list) {
+    Set<ByteString> held = new HashSet<>();
+    for (Set<ByteString> person : links.all()) {
+      where(person, list, entry -> entry.withdrewByItself() && !entry.isErased()).stream()
+          .mapToLong(key -> in(list, key).ballot())
+          .max()
+          .ifPresent(
+              own ->
+                  held.addAll(
+                      where(person, list, entry -> entry.isCarried() && entry.ballot() > own)));
+    }
+    return held;
   }
 
   static void undo(
@@ -206,7 +230,7 @@ final class LinkedRecords {
     WithdrawalsNow now = admin.withdrawals();
     Withdrawals list = listOf(now);
     sites.catchUp().run();
-    var renamed = BitSet.valueOf(sites.machine().linksOf(site).links().getRenamed().toByteArray());
+    BitSet renamed = sites.renamedAt(site, sites.machine().linksOf(site).links());
     List<MergedPair> pairs = new ArrayList<>(merges);
     pairs.addAll(NameSearch.renamings(sites.machine(), site, renamed, list::hides));
     Map<Long, List<ByteString>> missed = new HashMap<>();

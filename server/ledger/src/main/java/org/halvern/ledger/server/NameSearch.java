@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -49,16 +50,17 @@ final class NameSearch {
   }
 
   List<String> namesAt(String site) {
-    return keys.isEmpty() ? List.of() : namesAt(machine, site, this::isWanted);
+    return keys.isEmpty() ? List.of() : namesAt(machine, site, (name, _) -> isWanted(name));
   }
 
-  static List<String> namesAt(LedgerMachine machine, String site, Predicate<String> isWanted) {
+  static List<String> namesAt(
+      LedgerMachine machine, String site, BiPredicate<String, Integer> isWantedAtOrdinal) {
     List<String> found = new ArrayList<>();
     forEachName(
         machine,
         site,
-        (name, _) -> {
-          if (isWanted.test(name)) {
+        (name, ordinal) -> {
+          if (isWantedAtOrdinal.test(name, ordinal)) {
             found.add(name);
           }
         });

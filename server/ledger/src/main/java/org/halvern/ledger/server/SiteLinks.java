@@ -75,11 +75,25 @@ record SiteLinks(
         return new Found(pairs, unasked, overruled);
       }
       var search = new NameSearch(machine, fresh);
-      bySite.forEach(
-          (site, links) ->
-              pairs.addAll(
-                  search.renamings(site, BitSet.valueOf(links.getRenamed().toByteArray()))));
+      bySite.forEach((site, links) -> pairs.addAll(search.renamings(site, renamedAt(site, links))));
     }
+  }
+
+  /** The ordinals of the patients who have two names, though a restore may have undone that. */
+  BitSet renamedAt(String site, MergedPairs links) {
+    BitSet renamed = machine.renamedBeforeLoss(site);
+    renamed.or(BitSet.valueOf(links.getRenamed().toByteArray()));
+    return renamed;
+  }
+
+  /** The ordinals of those whose change of ids went with a loss, and has not been made again. */
+  BitSet renamingsLostBy(String site) {
+    BitSet lost = machine.renamedBeforeLoss(site);
+    MergedPairs now = lost.isEmpty() ? null : askSites(Set.of(site)).get(site);
+    if (now != null) {
+      lost.andNot(BitSet.valueOf(now.getRenamed().toByteArray()));
+    }
+    return lost;
   }
 
   /** No load can part the records that a retired site has merged by mistake. */

@@ -46,7 +46,7 @@ record WithdrawalRoutes(
     LinkedRecords linked,
     Supplier<Turn> turns) {
   private static final String PATH = "/v1/admin/withdrawals";
-  private static final List<String> FIELDS = List.of("patients", "erase", "undo");
+  private static final List<String> FIELDS = List.of("patients", "erase", "undo", "otherPerson");
   private static final int MAX_BODY_BYTES = 32 << 20;
 
   void addTo(HttpServer http) {
@@ -62,18 +62,25 @@ record WithdrawalRoutes(
       throw bad("the fields of the body are " + String.join(", ", FIELDS));
     }
     Order order = orderIn(body);
+    boolean areOtherPeople = flag(body, "otherPerson");
+    if (areOtherPeople && order != Order.UNDO) {
+      throw bad("\"otherPerson\" needs \"undo\"");
+    }
     List<String> patients = patientsIn(body.path("patients"));
     byte[] keys = Withdrawals.keysOf(patients);
     RequestKey sent = RequestKey.of(request);
     // An erasure's turn is checked twice, so one that brings none must get it as it arrives.
     Optional<Turn> turn =
         order == Order.ERASE ? Optional.of(sent.turn().orElseGet(turns)) : sent.turn();
-    var key = new RequestKey(sent.text() + order + Hashing.sha256().hashBytes(keys), turn);
+    var key =
+        new RequestKey(
+            sent.text() + order + (areOtherPeople ? "!" : "") + Hashing.sha256().hashBytes(keys),
+            turn);
     LedgerAdmin once = admin.under(order == Order.UNDO ? key.needingTurn() : key);
 
     Set<ByteString> named = ImmutableSet.copyOf(Lists.transform(patients, NameSearch::keyOf));
     Set<ByteString> nameless = linked.unknownAmong(named, sureList());
-    Reached reached = order == Order.UNDO ? linked.planUndo(named) : null;
+    Reached reached = order == Order.UNDO ? linked.planUndo(named, areOtherPeople) : null;
     byte[] people =
         reached == null
             ? keys

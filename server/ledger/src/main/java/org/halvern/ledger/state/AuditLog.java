@@ -146,8 +146,8 @@ final class AuditLog {
   void skipPastLost(long epochStart, long timeMillis) {
     long count = store.getLong(COUNT);
     long millis = timeMillis - START_OF_2026;
-    boolean isUsable = epochStart + millis > count && millis < MOST_MILLIS;
-    skipTo(isUsable ? epochStart + millis : count + BLIND_JUMP);
+    boolean isUsable = millis > 0 && epochStart + millis > count && millis < MOST_MILLIS;
+    skipTo(isUsable ? epochStart + millis : Math.max(epochStart, count + BLIND_JUMP));
   }
 
   private long lastBeforeGapAt(long unused) {

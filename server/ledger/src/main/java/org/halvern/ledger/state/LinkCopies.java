@@ -3,7 +3,9 @@ package org.halvern.ledger.state;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.halvern.ledger.wire.ChangeLinks;
 import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.MergedPairs;
@@ -18,6 +20,7 @@ public final class LinkCopies {
 
   private static final String KEPT = "kept";
   private static final String LOST = "lost";
+  private static final String RENAMED_BEFORE_LOSS = "renamed before a loss";
 
   private final Store store;
 
@@ -39,12 +42,36 @@ public final class LinkCopies {
     return pairs(site, LOST);
   }
 
+  /** The ordinals of the patients whose ids had changed when a loss was accepted. */
+  BitSet renamedBeforeLoss(String site) {
+    return bits(key(site, RENAMED_BEFORE_LOSS));
+  }
+
+  private BitSet bits(byte[] key) {
+    return BitSet.valueOf(Objects.requireNonNullElse(store.get(key), new byte[0]));
+  }
+
   /** The load that would part them may never come, so they are unsure from now on. */
   void noteLoss(String site) {
     for (MergedPair pair : pairs(site, KEPT)) {
       MergedPair lost = pair.toBuilder().setUnsure(true).build();
       store.delete(key(site, KEPT, pair));
       store.put(key(site, LOST, lost), lost);
+    }
+    BitSet renamed = bits(key(site, "renamed"));
+    if (!renamed.isEmpty()) {
+      renamed.or(renamedBeforeLoss(site));
+      store.put(key(site, RENAMED_BEFORE_LOSS), renamed.toByteArray());
+    }
+  }
+
+  /** The patients whom a backup brings back keep their ordinals. Later ones go to other people. */
+  void noteRestored(String site, int patients) {
+    for (byte[] key : List.of(key(site, "renamed"), key(site, RENAMED_BEFORE_LOSS))) {
+      BitSet renamed = bits(key);
+      if (renamed.length() > patients) {
+        store.put(key, renamed.get(0, patients).toByteArray());
+      }
     }
   }
 

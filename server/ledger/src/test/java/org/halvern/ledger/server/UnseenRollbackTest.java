@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.halvern.ledger.SiteLog;
 import org.halvern.node.http.Json;
+import org.halvern.replication.Replicas;
 import org.halvern.testkit.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +90,50 @@ class UnseenRollbackTest {
           .map(entry -> entry.path("number").asLong())
           .containsExactly(kept);
     }
+  }
+
+  @Test
+  void anEmptiedLedgersTrailSaysWhyItsNumbersJump() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      cluster.site("a").write();
+      LedgerCluster.LEDGERS.forEach(cluster::stop);
+      for (String node : LedgerCluster.LEDGERS) {
+        Disks.overwrite(cluster.dataDir(node), Map.of());
+        Replicas.bootstrap(cluster.dataDir(node));
+        cluster.restart(node);
+        cluster.http(node, "POST", "/v1/admin/rebuild/allow", "");
+      }
+      String leader = cluster.leader();
+      await(() -> cluster.status(leader).toString().contains("halvern rebuild-ledger"));
+
+      rebuild(cluster);
+
+      assertThat(trailBefore(cluster, 0))
+          .map(entry -> entry.path("act").asText())
+          .containsExactly("rebuild-ledger", "ledger-forgot", "ledger-restarted");
+    }
+  }
+
+  @Test
+  void twoRebuildsThatNoNodeSawBothOfShareNoAuditNumber() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      cluster.leader();
+      cluster.stop("a-1");
+      var disks = restartHub(cluster, Map.of());
+      long lost = rebuild(cluster);
+
+      restartHub(cluster, disks);
+
+      assertThat(rebuild(cluster)).isGreaterThan(lost + 1);
+    }
+  }
+
+  /** Returns the number of its entry in the trail. */
+  private static long rebuild(LedgerCluster cluster) throws IOException {
+    String body = "{\"voidTokens\": true}";
+    assertThat(cluster.http(cluster.leader(), "POST", "/v1/admin/rebuild", body).statusCode())
+        .isEqualTo(200);
+    return trailBefore(cluster, 0).path(0).path("number").asLong();
   }
 
   @Test

@@ -60,6 +60,19 @@ final class Deals {
     }
   }
 
+  /** Only an admin may ask the ledger. */
+  static boolean mayHaveRetiredSite(HalvernClient client) {
+    try {
+      return client
+          .callLedger("GET", "/v1/admin/ledger", null)
+          .path("sites")
+          .valueStream()
+          .anyMatch(site -> site.path("retired").asBoolean());
+    } catch (Refusal cannotAsk) {
+      return true;
+    }
+  }
+
   /** Makes the loads of several sites count together or not at all. A lone one needs nothing. */
   static void pledge(Collection<HeldLoad> loads) {
     if (loads.size() > 1) {

@@ -62,6 +62,7 @@ final class KeptSource implements Closeable {
   private Map<String, String> lastNotes = Map.of();
   private @Nullable RowStore store;
   private final Set<String> formerSites = new TreeSet<>();
+  private boolean replacesUnlistedDeal;
   private boolean mayCount;
   private boolean forgetsVisits;
   private List<String> restored = List.of();
@@ -221,6 +222,7 @@ final class KeptSource implements Closeable {
   void noteReplaced(State source) {
     if (isDealt()) {
       formerSites.addAll(source.dealtTo());
+      replacesUnlistedDeal |= source.isShare() && source.dealtTo().isEmpty();
     }
     forgetsVisits |=
         ChangeIds.mayHaveVisitKinds(source.change())
@@ -272,6 +274,15 @@ final class KeptSource implements Closeable {
     Set<String> gone = sitesIn(lastNotes);
     gone.addAll(formerSites);
     gone.addAll(sitesIn(requireNonNullElse(store().replacedNotes(), Map.of())));
+    if (gone.isEmpty()
+        && replacesUnlistedDeal
+        && Deals.mayHaveRetiredSite(sites.keySet().iterator().next().client())) {
+      stops.add(
+          ("release 0.4.0 dealt these rows, and %s no longer says to which sites. One may have been"
+                  + " retired since, with its corrections. Give --yes, and make any such corrections"
+                  + " anew, from fresh exports")
+              .formatted(path));
+    }
     sites.keySet().forEach(site -> gone.remove(site.site()));
     for (String site : gone) {
       stops.add(

@@ -68,6 +68,20 @@ final class ErasureTest {
     }
   }
 
+  @Test
+  void theIdsThatAnUnloadLeavesNameNoErasedPatient() throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      cluster = sites.cluster();
+      sites.load(sites.omop("1,p%s,41".formatted(FIRST_PATIENT))).succeeded();
+      run("unload", "--site", "a", "--source", "omop").succeeded();
+      assertThat(backup("before.zip")).contains(PATIENTS);
+
+      run("withdraw", "--erase", "p" + FIRST_PATIENT).succeeded();
+
+      assertThat(backup("after.zip")).doesNotContain(PATIENTS);
+    }
+  }
+
   /** Whether the ledger says that another site than b knows the misplaced patients. */
   private boolean isLinked() throws IOException {
     String ids =

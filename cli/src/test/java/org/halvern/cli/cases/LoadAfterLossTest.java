@@ -79,6 +79,29 @@ final class LoadAfterLossTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLedgerTellsOfOneIfTheDealHadNoPledges(boolean isRetired) throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());
+      try (var asInRelease04 = new Middleman()) {
+        asInRelease04.halveDeal();
+        sites.run("load", "--deal", whole).expect(2);
+        sites.run("load", "--deal", whole, "--replace").succeeded();
+      }
+      sites.write("b", retraction(sites.events("b").getFirst()));
+      TestCluster.delete(sites.clusterFolder().resolve("sources"));
+      if (isRetired) {
+        sites.retire("b");
+        assertThat(sites.run("load", "--deal", whole, "--replace").expect(2).err())
+            .contains("may have been retired since");
+      } else {
+        sites.run("load", "--deal", whole, "--replace").succeeded();
+        assertThat(sites.events()).hasSize(29);
+      }
+    }
+  }
+
   @Test
   void aWholeExtractStopsWhereItWouldGiveOtherIdsOrLoseItsVisits() throws IOException {
     try (var sites = new Hospitals(folder, List.of("a"))) {

@@ -9,10 +9,12 @@ import org.halvern.model.Event;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An unloaded row is retracted once its reload has been compared. */
+/** An unloaded row is retracted too late for its reload to know. */
 class RacingReloadTest extends AppliedEntries {
   private static final String OLD_ID = "hAbCdEfGhIjKlMnOp";
 
@@ -31,6 +33,24 @@ class RacingReloadTest extends AppliedEntries {
     assertThat(apply(writes(write(Event.retraction(OLD_ID, 2)))).getFirst().hasStored()).isTrue();
 
     assertThat(adopt(2).getTryAgain()).contains("an unloaded event was corrected");
+  }
+
+  @Test
+  @KnownBug("the verdict on an id that an earlier release unloaded")
+  void anIdIsRefusedOnceAnEarlierReleasesUnloadHasExpired() throws IOException {
+    String id = "AbCdEfGhIjKlMn";
+    apply(writes(write(ofSource(id))));
+    // Such an unload leaves no ids.
+    stage(1, change().addEmptied("s").addEmptied("s*").build(), _ -> {});
+    assertThat(adopt(1).getRemoved()).isEqualTo(1);
+    SourceChange reload = change().setGeneration(position).setKeptChange(7).build();
+    apply(Command.newBuilder().setExpireBefore(position));
+    stage(2, reload, bulk -> bulk.add(ofSource("renumbered")));
+    assertThat(adopt(2).getStored()).isEqualTo(1);
+
+    assertThat(apply(writes(write(Event.retraction(id, 2)))).getFirst().getConflict())
+        .as("the verdict on an id that an earlier release unloaded")
+        .contains("new export");
   }
 
   private SourceChange.Builder change() {

@@ -62,7 +62,7 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
             config.audience(),
             new JWTClaimsSet.Builder().issuer(config.issuer()).build(),
             Set.of("sub", "exp")) {
-          /** So the library leaves the times alone. */
+          // So the library leaves the times alone.
           @Override
           protected @Nullable Date currentTime() {
             return null;

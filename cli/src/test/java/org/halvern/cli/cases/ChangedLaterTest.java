@@ -215,6 +215,92 @@ final class ChangedLaterTest {
     assertThat(datesOf("ADT:discharge")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesItWhenTheEarlierOneHadADischargeOfItsOwn(boolean isRetracted) throws IOException {
+    loadTwoStays();
+    correct("ADT:discharge", "2024-03-12", isRetracted ? "" : "2024-03-13");
+
+    for (int version = 2; version <= 3; version++) {
+      load(Fhir.stay("v#", version, PATIENT, "2024-03-01", "2024-03-09")).succeeded();
+      assertThat(datesOf("ADT:admission")).containsExactly("2024-03-01");
+      assertThat(datesOf("ADT:discharge"))
+          .isEqualTo(isRetracted ? List.of() : List.of("2024-03-13"));
+    }
+    load(Fhir.stay("v#", 4, PATIENT, "2024-03-01", "2024-03-04")).succeeded();
+    assertThat(datesOf("ADT:discharge"))
+        .isEqualTo(isRetracted ? List.of("2024-03-04") : List.of("2024-03-04", "2024-03-13"));
+  }
+
+  /** A correction with no date is a retraction. The last two columns are the stays' new ends. */
+  @ParameterizedTest
+  @CsvSource({
+    "ADT:admission,2024-03-08,2024-03-07,09,12",
+    "ADT:stay,2024-03-08,2024-03-09,09,12",
+    "ADT:discharge,2024-03-04,2024-03-05,09,12",
+    "ADT:discharge,2024-03-04,'',09,12",
+    "ADT:discharge,2024-03-12,2024-03-20,09,14",
+    "ADT:discharge,2024-03-12,'',09,14",
+    "ADT:discharge,2024-03-12,2024-03-11,15,12"
+  })
+  void aJoinThatLeavesACorrectionNoPlaceStopsOnce(
+      String code, String date, String corrected, String firstEnd, String secondEnd)
+      throws IOException {
+    loadTwoStays();
+    String id = correct(code, date, corrected);
+    Path joined =
+        export(
+            Fhir.stay("v#", 2, PATIENT, "2024-03-01", "2024-03-" + firstEnd),
+            Fhir.stay("w#", 2, PATIENT, "2024-03-08", "2024-03-" + secondEnd));
+
+    assertThat(sites.load(joined, "--source", "s" + source).expect(2).err()).contains(id, "joins");
+    sites.load(joined, "--source", "s" + source, "--yes").succeeded();
+    sites.load(joined, "--source", "s" + source).succeeded();
+  }
+
+  @Test
+  void soDoesOneOfTwoCorrectedDischarges() throws IOException {
+    loadTwoStays();
+    correct("ADT:discharge", "2024-03-04", "2024-03-05");
+    String id = correct("ADT:discharge", "2024-03-12", "2024-03-20");
+
+    assertThat(load(Fhir.stay("v#", 2, PATIENT, "2024-03-01", "2024-03-09")).expect(2).err())
+        .contains(id, "joins");
+  }
+
+  @Test
+  void aRetractedAdmissionStopsNoJoin() throws IOException {
+    loadTwoStays();
+    correct("ADT:admission", "2024-03-08", "");
+
+    load(Fhir.stay("v#", 2, PATIENT, "2024-03-01", "2024-03-09")).succeeded();
+    assertThat(datesOf("ADT:admission")).containsExactly("2024-03-01");
+    assertThat(datesOf("ADT:discharge")).containsExactly("2024-03-12");
+  }
+
+  private void loadTwoStays() throws IOException {
+    load(
+            Fhir.stay("v#", 1, PATIENT, "2024-03-01", "2024-03-04"),
+            Fhir.stay("w#", 1, PATIENT, "2024-03-08", "2024-03-12"))
+        .succeeded();
+  }
+
+  /** Moves the event to another date, or with none retracts it. Returns its id. */
+  private static String correct(String code, String date, String newDate) {
+    Event wrong =
+        sites.events().stream()
+            .filter(event -> event.patient().equals(numbered(PATIENT, 0)))
+            .filter(event -> event.code().equals(code) && event.localDate() == Hospitals.time(date))
+            .findAny()
+            .orElseThrow();
+    sites.write(
+        "a",
+        newDate.isEmpty()
+            ? Hospitals.retraction(wrong)
+            : Hospitals.corrected(wrong, Hospitals.time(newDate), Double.NaN));
+    return wrong.id();
+  }
+
   @Test
   void aCorrectedDischargeFollowsItsStayThroughAMerge() throws IOException {
     load(BORN, Fhir.stay("w#", 1, "q#", "2024-03-08", "2024-03-12")).succeeded();

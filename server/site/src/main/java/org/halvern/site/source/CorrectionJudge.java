@@ -87,6 +87,7 @@ final class CorrectionJudge {
   /** The rows that earlier releases corrected, of which they kept no {@link Original}. */
   private final List<LeftRow> old = new ArrayList<>();
 
+  private final JoinedStays joinedStays;
   private final Suspects ofNewEvents;
   private final Suspects ofNewRows;
   private final Suspects ofDelta;
@@ -111,6 +112,7 @@ final class CorrectionJudge {
     this.request = request;
     this.stored = stored;
     this.corrections = corrections;
+    joinedStays = new JoinedStays(request);
     newTables = findNewTables();
     try (NewestRows.Finder finder = stored.new Finder()) {
       if (request.isDataSet() && request.replacesLegacy()) {
@@ -215,6 +217,9 @@ final class CorrectionJudge {
             ? new LeftRow(request.site(), id, keysWatched(original, keysOfDate), false)
             : Suspects.leftRow(request.site(), original, correction, isOfResources());
     corrected.put(id, new Corrected(original, row, keysOfDate));
+    if (isOfResources() && !original.hasLeft()) {
+      joinedStays.watch(correction);
+    }
     if (correction.deleted() && original.code().equals(Original.digestOf(Codes.STAY))) {
       withRetractedStay.add(original.patient());
     }
@@ -327,6 +332,10 @@ final class CorrectionJudge {
       // Its code or pseudonym may be spelled otherwise now, so any new row still stops the load.
       old.add(new LeftRow(request.site(), id, row.map(LeftRow::keysOf).orElse(List.of()), true));
     }
+  }
+
+  JoinedStays joinedStays() {
+    return joinedStays;
   }
 
   /** Whether it wants to hear of each {@link #noteNewRow new row}. */
@@ -535,6 +544,7 @@ final class CorrectionJudge {
     if (!one.original.hasLeft() && (isReloaded || !ofAnySource.contains(one.row.id()))) {
       Optional<Event> correction = corrections.find(finder, one.row.id());
       correction.ifPresent(this::stopIfLeftByMerge);
+      correction.ifPresent(joinedStays::stopIfInside);
       correction.ifPresent(event -> stopIfLeftByItsResource(event, one.original));
     }
   }

@@ -77,6 +77,7 @@ final class DataSetEvents {
     Ids ids = idsOf(sent);
     findings.events++;
     notePatient(sent.patient());
+    shared.judge().joinedStays().note(sent);
     if (shared.judge().hasUnknown()
         && corrections.idsOf(sent.id()).allMatch(id -> batch.finder.find(id).isEmpty())) {
       shared.judge().noteNewRow(place, batch.asStored(sent, ids.stored()));
@@ -124,14 +125,20 @@ final class DataSetEvents {
     Map<String, List<Event>> byResource =
         Multimaps.asMap(
             Multimaps.index(earlier.ofCorrectedResources, event -> RowIds.resourceOf(event.id())));
-    var moved = new MovedJoints(corrections, batch.finder, byResource);
+    var moved =
+        new MovedJoints(
+            request,
+            corrections,
+            batch.finder,
+            byResource,
+            id -> resources.rowsOf(shared.ids().of(id).resource()));
     for (Event sent :
         Iterables.concat(earlier.ofCorrectedResources, earlier.fromCorrectedResources)) {
       resources
           .placeIfSure(sent, shared.ids().of(sent.id()))
           .ifPresent(placed -> surePlaces.put(sent.id(), placed));
       if (!MovedJoints.formerIdsOf(sent).isEmpty()) {
-        moved.note(sent, isStored(sent));
+        moved.note(sent);
       }
     }
     byResource.values().forEach(events -> takeResource(events, moved));
@@ -146,16 +153,6 @@ final class DataSetEvents {
               span.event(), correctedEndOf(span.event(), span.ids()).map(corrections::asRevised)),
           span.isOnlyKept());
     }
-  }
-
-  private boolean isStored(Event joint) {
-    return resources.rowsOf(shared.ids().of(joint.id()).resource()).stream()
-        .map(Row::event)
-        .anyMatch(
-            row ->
-                row.code().equals(joint.code())
-                    && (!row.code().equals(Codes.ICU_TRANSFER)
-                        || row.localDate() == joint.localDate()));
   }
 
   /** Takes all the events of a resource that may have corrections. */

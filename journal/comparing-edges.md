@@ -36,6 +36,20 @@ A tester's brute force in Python had differed on 8 of 408 queries. A copy was re
 
 The same model changed the engine, the reference and that copy, so these points await an independent judge.
 
+## A fourth reading
+
+Another tester's brute force differed on 164 answers to 600 queries, all outside UTC. Each query's smallest patient was traced by hand against the manual's table.
+
+| Difference | Outcome |
+| --- | --- |
+| Two abutting spans hold one evening, and the later was taken. | [Mended](bugs/evening-in-the-next-span.md). The brute force takes both for `SAME SPAN`, but the manual speaks of one. |
+| A clip loses an entry whose exit has an earlier local date. | [Mended](bugs/clip-forgotten.md). |
+| An evening overlaps one period by its clock, and the next by its instant. | All three are one. The brute force looks only at its last group. |
+| Joined periods or united spans hold more than their one last end, or start on a part's earlier local date. | Right, by 12.11 of the contract. |
+| A span that starts on its clip's first date, as a date alone, holds that morning east of UTC. | Right, by 10.6. |
+| A period ends on its clip's first morning east of UTC, and the brute force joins or drops it by 00:00 UTC. | It [goes by local clocks](bugs/clip-unites-two-stays.md). |
+| Two exits of `THE EARLIEST OF` are one instant, with two local dates. | Nothing says which. Halvern takes the earlier date. |
+
 ## What stays uneven
 
-A date alone as a step is 00:00 UTC. So `THE NEXT` does not find a date alone on the day of a later timed entry, and an exit 36 hours after a date alone holds less than one 24 hours after it. West of UTC, a span that ends in the evening holds the next date alone, unless it is clipped to its last date. `BY DAY` avoids all three.
+A date alone as a step is 00:00 UTC. So `THE NEXT` does not find a date alone on the day of a later timed entry, and an exit 36 hours after a date alone holds less than one 24 hours after it. West of UTC, a span that ends in the evening holds the next date alone, unless it is clipped to its last date. A period that is made an entry again has one end, so it can lose an hour that another of its parts held. `BY DAY` avoids all four.

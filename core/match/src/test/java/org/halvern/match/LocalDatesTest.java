@@ -535,6 +535,36 @@ class LocalDatesTest {
   }
 
   @Test
+  void aSpanDoesNotShareTheDateAfterItsClipWithTheNextSpan() {
+    given(
+        "p old 2021-01-01T12:00-08:00 2021-01-03T20:00-08:00",
+        "p new 2020-12-01 2021-02-01",
+        "p early 2021-01-02",
+        "p dx 2021-01-04",
+        "p late 2021-01-10");
+    assertSharesASpanOnlyWith(
+        "late", "early", "(('old' CLIPPED TO '2021-01-03') OR ('new' CLIPPED FROM '2021-01-04'))");
+  }
+
+  @Test
+  void aSpanDoesNotShareTheDateBeforeItsClipWithTheSpanBefore() {
+    given(
+        "p old 2021-01-01 2021-01-03",
+        "p new 2021-01-04T00:00+01:00 2021-02-01",
+        "p early 2021-01-02",
+        "p dx 2021-01-03T21:00-05:00",
+        "p late 2021-01-10");
+    assertSharesASpanOnlyWith("early", "late", "('old' OR ('new' CLIPPED FROM '2021-01-04'))");
+  }
+
+  private void assertSharesASpanOnlyWith(String same, String other, String spans) {
+    for (String form : List.of("'%s' AND 'dx'", "'dx' AND '%s'")) {
+      assertMembers(form.formatted(same) + " IN THE SAME SPAN OF " + spans, "p");
+      assertMembers(form.formatted(other) + " IN THE SAME SPAN OF " + spans);
+    }
+  }
+
+  @Test
   void aClipKeepsAnEntryWhoseExitIsOnAnotherZonesEveningBefore() {
     given("p dx 2020-03-04T00:00-05:00", "p stop 2020-03-03T22:00-08:00");
     assertMembers(

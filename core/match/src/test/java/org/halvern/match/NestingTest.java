@@ -79,6 +79,17 @@ class NestingTest {
   }
 
   @Test
+  void spansWithSeveralClipsDoNotMultiply() {
+    String spans = "('a' LASTING UNTIL ITS END)";
+    for (int level = 0; level < 8; level++) {
+      spans =
+          "((('a' CLIPPED TO '1980-01-01') OR ('a' CLIPPED TO '1990-01-01') OR 'a')"
+              + " AND 'a' IN THE SAME SPAN OF %s LASTING UNTIL ITS END)".formatted(spans);
+    }
+    assertCount("'a' AND DURING " + spans, "a", 1);
+  }
+
+  @Test
   void orsAroundAChainWithItsOwnLimitDoNotMultiply() {
     String ors = " THEN ('b' OR ('c' THEN 'd'))".repeat(18);
     String text =

@@ -33,6 +33,26 @@ final class Clips {
                 .anyMatch(part -> around(part.spans(), moment).findAny().isPresent()));
   }
 
+  /** Whether the dates of the span that holds the step reach to a moment, on that side. */
+  boolean reach(Pattern spans, Moment step, Moment moment, boolean last) {
+    Moment edge =
+        Steps.holder(steps.wholes(spans), step)
+            .map(span -> last ? span.to() : span.from())
+            .orElse(step);
+    List<ClippedPart> all = parts.computeIfAbsent(spans, ClippedPart::of);
+    Moment onClock = Moment.utc(moment.clock());
+    return all.stream()
+            .noneMatch(part -> isOnDates(part, edge, last) && !isOnDates(part, onClock, last))
+        || all.stream()
+            .filter(part -> isOnDates(part, onClock, last))
+            .flatMap(
+                part ->
+                    Steps.holding(
+                        steps.wholes(part.spans()), last ? edge : step, last ? step : edge))
+            .findAny()
+            .isPresent();
+  }
+
   private static boolean isOnDates(ClippedPart part, Moment moment, boolean last) {
     long bound = part.bound(last);
     return Math.abs(bound) >= FOREVER || (last ? moment.clock() <= bound : moment.local() >= bound);
@@ -48,7 +68,7 @@ final class Clips {
                         whole ->
                             last
                                 ? own.to().plus(1).isAtOrBefore(whole.to())
-                                : whole.from().startsBy(Moment.utc(own.start() - 1))))
+                                : whole.from().startsBy(own.from().plus(-1))))
         .isPresent();
   }
 

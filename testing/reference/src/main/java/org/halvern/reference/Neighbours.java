@@ -177,7 +177,9 @@ final class Neighbours {
           (from, to) ->
               parts.stream().anyMatch(part -> part.from().startsBy(from))
                   && parts.stream().anyMatch(part -> to.isAtOrBefore(part.to()))
-                  && steps.clips().allow(clip.spans(), from, to);
+                  && steps.clips().allow(clip.spans(), from, to)
+                  && steps.clips().reach(clip.spans(), step.from(), from, false)
+                  && steps.clips().reach(clip.spans(), step.from(), to, true);
       found =
           found.filter(
               row ->

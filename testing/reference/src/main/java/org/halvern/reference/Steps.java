@@ -15,7 +15,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.halvern.model.Times;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
@@ -166,10 +165,22 @@ final class Steps {
 
   /** Of the spans that hold the moment, one that starts on a later date is the last choice. */
   static Optional<StepMatch> holder(List<List<StepMatch>> wholes, Moment moment) {
-    List<StepMatch> all = holding(wholes, moment, moment).toList();
-    List<StepMatch> begun =
-        all.stream().filter(span -> span.start() < moment.date() + Times.SECONDS_PER_DAY).toList();
-    return Moment.extreme(begun.isEmpty() ? all : begun, StepMatch::to, true);
+    List<StepMatch> all =
+        holding(wholes, moment, moment)
+            .sorted(Comparator.comparing(StepMatch::from, Moment.ORDER))
+            .toList();
+    return Moment.extreme(all, StepMatch::to, true)
+        .map(last -> last.from().date() > moment.date() ? before(last, all).orElse(last) : last);
+  }
+
+  private static Optional<StepMatch> before(StepMatch late, List<StepMatch> spans) {
+    return Moment.extreme(
+        spans.stream()
+            .filter(
+                span -> span.start() < late.start() || span.from().kind() == Moment.Kind.FIRST_DATE)
+            .toList(),
+        StepMatch::to,
+        true);
   }
 
   private boolean holds(Pattern spans, Moment from, Moment to) {

@@ -1,5 +1,6 @@
 package org.halvern.match.eval;
 
+import java.util.Arrays;
 import org.halvern.model.Keys;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ public record Column(long[] values, long offset, boolean sorted, long @Nullable 
       times[row] =
           late ? Datings.clock(get(row), dating(row)) : Datings.local(get(row), dating(row));
     }
-    return new Column(times, 0, false);
+    long[] byClock = scratch.longs(size);
+    Arrays.fill(byClock, 0, size, Datings.BY_CLOCK);
+    return new Column(times, 0, false, byClock);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
 import org.halvern.model.Times;
@@ -31,7 +32,7 @@ final class Covers {
       return byInstants(rows, spans, at, cover, scratch);
     }
     var covers = new Covers(spans, at, rows.size, scratch);
-    long[] holders = covers.holders(cover.prefersOwnDate());
+    long[] holders = covers.holders(cover.byOwnDates());
     if (cover.reach() != null && spans.datings != null) {
       return covers.reaches(rows, cover, row -> (int) holders[row]);
     }
@@ -44,7 +45,8 @@ final class Covers {
               ? (cover.end() ? spans.endsOrStarts() : spans.starts)[span]
               : Keys.origin(rows.starts[row]) + cover.orElse();
       if (datings != null) {
-        datings[row] = span < 0 ? 0 : cover.end() ? spans.endDating(span) : covers.ofStart(span);
+        datings[row] =
+            span < 0 ? 0 : cover.end() ? spans.endDating(span) : covers.ofStart(span, cover);
       }
     }
     return new Column(edges, 0, false, datings);
@@ -125,21 +127,27 @@ final class Covers {
   }
 
   /** For each time, the span that holds it, or -1. */
-  private long[] holders(boolean prefersOwnDate) {
+  private long[] holders(boolean byOwnDates) {
     long[] found = holding(at);
-    if (prefersOwnDate && spans.datings != null && at.datings() != null) {
-      long[] byOwnDate = scratch.longs(size);
+    if (byOwnDates && IntStream.range(0, size).anyMatch(row -> startsLater(found[row], row))) {
+      long[] earlier = scratch.longs(size);
       for (int row = 0; row < size; row++) {
-        long nextDate = Datings.dateOfKey(at.get(row), at.dating(row)) + Times.SECONDS_PER_DAY;
-        byOwnDate[row] = Math.min(at.get(row), nextDate - 1);
+        earlier[row] =
+            startsLater(found[row], row) ? spans.starts[(int) found[row]] - 1 : at.get(row);
       }
-      long[] preferred = holding(new Column(byOwnDate, 0, false));
+      long[] preferred = holding(new Column(earlier, 0, false));
       for (int row = 0; row < size; row++) {
         found[row] = preferred[row] >= 0 ? preferred[row] : found[row];
       }
-      List.of(preferred, byOwnDate).forEach(scratch::release);
+      List.of(preferred, earlier).forEach(scratch::release);
     }
     return found;
+  }
+
+  private boolean startsLater(long span, int row) {
+    return span >= 0
+        && spans.localStart((int) span)
+            >= Datings.dateOfKey(at.get(row), at.dating(row)) + Times.SECONDS_PER_DAY;
   }
 
   /** For each time, the span that ends last of those that hold it and start by then, or -1. */
@@ -205,8 +213,11 @@ final class Covers {
         : first;
   }
 
-  /** A first date limits by local clock, as the end of a date does. */
-  private long ofStart(int span) {
+  /** In an old plan, a first date limits by local clock, as the end of a date does. */
+  private long ofStart(int span, Op.Cover cover) {
+    if (cover.byOwnDates()) {
+      return spans.startDating(span);
+    }
     return Datings.isFirstDate(spans.startDating(span)) ? Datings.BY_CLOCK : 0;
   }
 }

@@ -283,7 +283,7 @@ public final class Evaluator {
         case Op.AsExit exit -> PeriodEnds.asExits(rows, time(exit.time()), scratch);
         case Op.EndForLength _ -> PeriodEnds.forLengths(rows, compute(new Op.Own(true)), scratch);
         case Op.Local local -> time(local.time()).local(local.late(), size, scratch);
-        case Op.Provided provided -> provided(test(provided.test()), time(provided.time()));
+        case Op.Provided provided -> provided(provided);
         case Op.Plus plus -> {
           Column of = time(plus.time());
           yield new Column(of.values(), of.offset() + plus.seconds(), of.sorted(), of.datings());
@@ -310,11 +310,13 @@ public final class Evaluator {
       return new Column(origins(), op.time(), true, datings);
     }
 
-    private Column provided(long[] passes, Column times) {
+    private Column provided(Op.Provided op) {
+      long[] passes = test(op.test());
+      Column times = time(op.time());
       long[] datings = times.datings() == null ? null : scratch.longs(size);
       for (int row = 0; row < size; row++) {
         boolean isFound = passes[row] != 0;
-        passes[row] = isFound ? times.get(row) : Keys.origin(rows.starts[row]) + Keys.NEVER;
+        passes[row] = isFound ? times.get(row) : Keys.origin(rows.starts[row]) + op.orElse();
         if (datings != null) {
           datings[row] = isFound ? times.dating(row) : 0;
         }

@@ -1,5 +1,6 @@
 package org.halvern.match.plan;
 
+import static java.util.Comparator.comparingLong;
 import static org.halvern.model.Keys.NEVER;
 import static org.halvern.model.Times.FOREVER;
 
@@ -30,7 +31,7 @@ final class ClipLowering {
     if (!steps.goesByLocalDates()) {
       return Optional.empty();
     }
-    List<ClippedPart> parts = split.computeIfAbsent(spans, ClippedPart::of);
+    List<ClippedPart> parts = partsOf(spans);
     List<Integer> tests =
         Stream.of(false, true)
             .filter(last -> parts.stream().anyMatch(part -> Math.abs(part.bound(last)) < FOREVER))
@@ -60,6 +61,41 @@ final class ClipLowering {
       strays.add(ops.all(List.of(ops.not(onDates.get(i)), holds, ops.not(goesFurther))));
     }
     return ops.all(List.of(ops.any(onDates), ops.either(ops.any(held), ops.not(ops.any(strays)))));
+  }
+
+  /**
+   * Keeps what is counted to the dates of the span that holds the step. {@link #allows} is not
+   * enough where the parts differ, as the span beside that one may hold the next date by right.
+   */
+  List<Op.Limit> limits(Guard.Clip clip) {
+    List<Op.Limit> limits = new ArrayList<>();
+    List<ClippedPart> parts = steps.goesByLocalDates() ? partsOf(clip.spans()) : List.of();
+    for (boolean last : List.of(false, true)) {
+      List<ClippedPart> widestFirst =
+          parts.stream().sorted(comparingLong(part -> part.bound(last) * (last ? -1 : 1))).toList();
+      int noneWider = ops.all(List.of());
+      for (int i = 1; i < widestFirst.size(); i++) {
+        ClippedPart part = widestFirst.get(i);
+        ClippedPart wider = widestFirst.get(i - 1);
+        long never = last ? NEVER : -NEVER;
+        int edge = ops.cover(steps.united(clip.spans(), true), ops.start(), last, never, null);
+        int own = steps.united(wider.spans(), true);
+        int isThere = last ? holds(own, edge, ops.start()) : holds(own, ops.start(), edge);
+        noneWider = ops.all(List.of(noneWider, ops.not(isThere)));
+        if (part.bound(last) != wider.bound(last)) {
+          int applies = ops.all(List.of(noneWider, isOnDates(part, edge, last)));
+          int bound = ops.add(new Op.Local(ops.fixed(part.bound(last)), last));
+          int time = ops.add(new Op.Provided(applies, bound, never));
+          limits.add(Op.Limit.of(time, false, last));
+          limits.add(Op.Limit.of(time, last && clip.wholly(), last));
+        }
+      }
+    }
+    return limits;
+  }
+
+  private List<ClippedPart> partsOf(Pattern spans) {
+    return split.computeIfAbsent(spans, ClippedPart::of);
   }
 
   private int isOnDates(ClippedPart part, int time, boolean last) {

@@ -146,16 +146,16 @@ public sealed interface Op {
   record EndForLength() implements Time {}
 
   /**
-   * The time on its own clock, as an instant.
+   * The time on its own clock, which is compared with the clocks of others.
    *
    * @param late whether a date alone is its day's last second, and not its first
    */
   @AddedIn(8)
   record Local(int time, boolean late) implements Time {}
 
-  /** The time for a row that passes the test. For another it is not found. */
+  /** The time, for a row that passes the test. */
   @AddedIn(8)
-  record Provided(int test, int time) implements Time {}
+  record Provided(int test, int time, long orElse) implements Time {}
 
   record Plus(int time, long seconds) implements Time {}
 
@@ -171,8 +171,9 @@ public sealed interface Op {
    * The start or end of the {@link United} span that holds {@code at}, if one does.
    *
    * @param reach null for the edge of the part that ends last
-   * @param prefersOwnDate whether a span that starts on a later date yields to another. West of
-   *     UTC, an evening lies both in a span that is dated to that day and in one from the next.
+   * @param byOwnDates whether a start keeps its local date, and a span that starts on a later date
+   *     yields to another. West of UTC, an evening lies both in a span that is dated to that day
+   *     and in one from the next.
    */
   record Cover(
       int joined,
@@ -180,7 +181,7 @@ public sealed interface Op {
       boolean end,
       long orElse,
       @AddedIn(8) @Nullable Reach reach,
-      @AddedIn(8) boolean prefersOwnDate)
+      @AddedIn(8) boolean byOwnDates)
       implements Time {}
 
   /** A united span can have an edge that is a time, and another that is a date alone. */

@@ -101,7 +101,7 @@ record PeriodLowering(
     int end = ops.cover(steps.united(spans, dated), ops.start(), true, NEVER, null);
     return clips
         .allows(spans, ops.start(), ops.start())
-        .map(test -> ops.add(new Op.Provided(test, end)))
+        .map(test -> ops.add(new Op.Provided(test, end, NEVER)))
         .orElse(end);
   }
 

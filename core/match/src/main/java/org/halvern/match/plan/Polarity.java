@@ -103,7 +103,7 @@ final class Polarity {
       }
       case Op.Local local -> visit(local.time(), either, 0);
       case Op.Provided provided ->
-          visit(provided.test(), flip(direction), 0) | visit(provided.time(), direction, 0);
+          visit(provided.test(), either, 0) | visit(provided.time(), direction, 0);
       case Op.Birthday birthday -> visit(birthday.birth(), either, 0);
       case Op.InOrder order -> window(order.earlier(), order.later(), direction);
       case Op.Count count ->

@@ -163,7 +163,7 @@ final class ProgramBuilder {
   }
 
   int cover(int united, int at, boolean end, long orElse, Op.@Nullable Reach reach) {
-    return add(new Op.Cover(united, at, end, orElse, reach, /* prefersOwnDate= */ true));
+    return add(new Op.Cover(united, at, end, orElse, reach, /* byOwnDates= */ true));
   }
 
   int either(int test, int other) {

@@ -565,6 +565,18 @@ class LocalDatesTest {
   }
 
   @Test
+  void periodsThatAreJoinedOrClippedAgainHoldAllThatTheyDid() {
+    given(
+        "p stay 2020-12-28 2020-12-31",
+        "p stay 2020-12-30T12:00-05:00 2021-01-01T00:30-05:00",
+        "p dx 2020-12-31T23:00-08:00");
+    for (String more : List.of("", " JOINED WITHIN 1 DAY", " CLIPPED TO '2022-01-01'")) {
+      assertMembers("'dx' AND DURING (('stay' CLIPPED FROM '2019-01-01')" + more + ")", "p");
+      assertMembers("'dx' AND DURING ((('stay' LASTING UNTIL ITS END) OR 'x')" + more + ")", "p");
+    }
+  }
+
+  @Test
   void aClipKeepsAnEntryWhoseExitIsOnAnotherZonesEveningBefore() {
     given("p dx 2020-03-04T00:00-05:00", "p stop 2020-03-03T22:00-08:00");
     assertMembers(

@@ -103,10 +103,12 @@ final class Steps {
     return switch (spans) {
       case Pattern.Periods periods -> {
         List<StepMatch> parts = unjoined(periods).toList();
+        Stream<StepMatch> inner =
+            timeline.goesByLocalDates() ? periods.keptWhole().flatMap(this::spans) : Stream.empty();
+        Stream<StepMatch> all = Stream.concat(parts.stream(), inner);
         yield periods.isClipped()
-            ? clipped(
-                Stream.concat(parts.stream(), Spans.joined(parts.stream(), periods.gap())), periods)
-            : Spans.united(parts.stream(), periods.gap()).stream();
+            ? clipped(Stream.concat(all, Spans.joined(parts.stream(), periods.gap())), periods)
+            : Spans.united(all, periods.gap()).stream();
       }
       case Pattern.Alternatives(List<Pattern> branches) -> branches.stream().flatMap(this::spans);
       default -> rows(spans, Guard.Tally.INSTANTS).stream();

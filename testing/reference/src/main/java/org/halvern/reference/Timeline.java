@@ -171,4 +171,8 @@ final class Timeline {
   private static LocalDateTime utc(long time) {
     return LocalDateTime.ofEpochSecond(time, 0, ZoneOffset.UTC);
   }
+
+  boolean goesByLocalDates() {
+    return scale == TimeScale.LOCAL_DATES;
+  }
 }

@@ -21,6 +21,7 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -574,6 +575,20 @@ class LocalDatesTest {
       assertMembers("'dx' AND DURING (('stay' CLIPPED FROM '2019-01-01')" + more + ")", "p");
       assertMembers("'dx' AND DURING ((('stay' LASTING UNTIL ITS END) OR 'x')" + more + ")", "p");
     }
+  }
+
+  @Test
+  @KnownBug("the first period")
+  void aPeriodThatIsPickedHoldsAllThatItDid() {
+    given(
+        "p stay 2020-12-28 2020-12-31",
+        "p stay 2020-12-30T12:00-05:00 2021-01-01T00:30-05:00",
+        "p dx 2020-12-31T23:00-08:00");
+    String head = "DEFINE era = 'stay' LASTING UNTIL ITS END; 'dx' AND DURING ";
+    assertMembers(head + "era", "p");
+    assertThat(answer(head + "((FIRST era) LASTING UNTIL ITS END)"))
+        .as("the first period")
+        .containsKey("p");
   }
 
   @Test

@@ -6,7 +6,7 @@
 - **Fix.** Such a token's query calls every site in every round that its plan could need. It also pauses for 0 to 100 ms at random. The pause comes first, or a short `timeoutMs` would time the work.
 - **Wrong guess.** That the round was the signal. On one machine, equal rounds left it all: it is the work on the patient. They stay, since a call between hospitals takes far longer.
 - **Cost.** 50 ms on average, and up to six rounds to all sites, for such tokens alone.
-- **Left.** The pause hides a few milliseconds, not the work on a patient of very many events. Asking an incomplete answer again is free, so it can be averaged while a site is down. A `status` token still reads a node's CPU time. None of these was tried.
+- **Left.** The pause does not hide the work on a patient of very many events. A `status` token still reads a node's CPU time. Neither was tried. [Long queries and free attempts](many-guards-outlast-the-pause.md) were mended later.
 - **Test.** `RequestsTest.aBlurredQueryMakesTheSameCallsWhateverThePatientsHave`. `DisclosureTest` checks the pause's spread, and `BlurredPauseTest` that the gateway takes it before it asks a site.
 
 Three sites on one busy machine, by the client's clock. Each cell has the pairs, of 120, in which the matching query was slower, and the median difference.

@@ -2,6 +2,7 @@ package org.halvern.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -80,6 +81,9 @@ final class Asker {
 
   private boolean isRefundable = true;
   private boolean isEarly;
+
+  private Duration longestPause = Disclosure.USUAL_LONGEST_PAUSE;
+  private boolean hasPaused;
 
   private record Blurring(Disclosure disclosure, long question, int paid) {}
 
@@ -172,8 +176,8 @@ final class Asker {
     return request.time().coverage() ? Coverage.addedTo(bySite, query) : bySite;
   }
 
-  private static Question planned(Supplier<Question> plan, Deadline deadline) {
-    CompletableFuture<Question> planned = new CompletableFuture<>();
+  private static <T> T planned(Supplier<T> plan, Deadline deadline) {
+    CompletableFuture<T> planned = new CompletableFuture<>();
     Runnable planning = () -> planned.complete(plan.get());
     Future<?> task = PLANNERS.submit(() -> Cancellation.run(planned::isCancelled, planning));
     try {
@@ -259,8 +263,34 @@ final class Asker {
     return disclosure().blurs() ? (long) (MEAN_BALLAST_BYTES * BALLAST.nextExponential()) : 0;
   }
 
+  /** Before the query is paid for. It refuses one whose pause would not fit its time limit. */
+  void fitPause(ParsedQuery query, QueryBody request, Deadline deadline) {
+    if (!Disclosure.blursFor(principal)) {
+      return;
+    }
+    Duration work =
+        planned(() -> Question.workOnOnePatient(query, request.attrition(), output), deadline);
+    int snapshots = request.time().newSince().isPresent() ? 2 : 1;
+    longestPause = Disclosure.longestPause(work.multipliedBy(snapshots));
+    if (longestPause.compareTo(Comparators.max(request.timeout(), Disclosure.USUAL_LONGEST_PAUSE))
+        > 0) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "with blurred counts, a query this long first pauses for up to %d ms; raise \"timeoutMs\", or shorten the query"
+              .formatted(longestPause.toMillis() + 1));
+    }
+  }
+
+  /** For each attempt. Only the one that was paid for gets a new draw. */
   Duration pause() {
-    return disclosure().pause(BALLAST);
+    if (blurring == null) {
+      return Duration.ZERO;
+    }
+    boolean isFree = hasPaused || blurring.paid == 0;
+    hasPaused = true;
+    return isFree
+        ? blurring.disclosure.fixedPause(longestPause, blurring.question)
+        : blurring.disclosure.pause(longestPause, BALLAST);
   }
 
   /** Once the query is planned. */

@@ -95,6 +95,7 @@ record Coordinator(
     Attempt attempt = begin(request, saved, asker, startNanos);
     ParsedQuery query = asker.partOf(readOn(attempt, written, memory));
     request.sites().check(query, attempt.whole);
+    asker.fitPause(query, request, deadline);
     Question question =
         plan(
             attempt,
@@ -102,9 +103,18 @@ record Coordinator(
             then -> onEarlier(() -> readOn(then, written, memory)));
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
-    // Before the work, or a short time limit would tell how long that takes.
-    Thread.sleep(Comparators.min(asker.pause(), deadline.left()));
+    pause(attempt, abandoned);
     return finishInCommonUnits(attempt, question, memory, abandoned);
+  }
+
+  /** Before the work, or a short time limit would tell how long that takes. */
+  private static void pause(Attempt attempt, BooleanSupplier abandoned)
+      throws InterruptedException {
+    long nanos = Comparators.min(attempt.asker.pause(), attempt.deadline.left()).toNanos();
+    if (nanos > 0) {
+      var _ =
+          await(new CompletableFuture<>().completeOnTimeout(true, nanos, NANOSECONDS), abandoned);
+    }
   }
 
   private static Question plan(
@@ -203,6 +213,7 @@ record Coordinator(
     Attempt attempt =
         begin(request.at(earlier.snapshot().id()), earlier.query().saved(), asker, startNanos);
     Question asked = earlier.question();
+    pause(attempt, abandoned);
     if (!asker.needsUnitsFor(asked.query())) {
       return finish(attempt, asked, memory, abandoned);
     }

@@ -1,11 +1,13 @@
 package org.halvern.gateway.privacy;
 
+import com.google.common.collect.Comparators;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.halvern.model.Withdrawals;
 import org.halvern.model.query.Threshold;
@@ -32,8 +34,11 @@ public final class Disclosure {
   /** The least multiple of the step that covers the noise and the rounding. */
   private static final int MARGIN = 15;
 
-  /** Far more than the work on one patient of ordinary size takes. */
-  private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
+  /** Far more than a short query's work on one patient of ordinary size takes. */
+  public static final Duration USUAL_LONGEST_PAUSE = Duration.ofMillis(100);
+
+  /** A pause's deviation is a fifth of its range, and so five times the work that it hides. */
+  private static final int PAUSE_PER_WORK = 25;
 
   /** The bounds of an incomplete answer. Text in place of {@code certain} counts as 0. */
   public record Bounds(Object certain, long undetermined, long most) {}
@@ -88,9 +93,23 @@ public final class Disclosure {
    * A wait for no purpose, or a blurred token could time the work on one patient. It is the sum of
    * two draws, since the sharp edges of one would show a small shift after few queries.
    */
-  public Duration pause(RandomGenerator random) {
-    long half = LONGEST_PAUSE.toNanos() / 2;
+  public Duration pause(Duration longest, RandomGenerator random) {
+    long half = longest.toNanos() / 2;
     return Duration.ofNanos(blurs() ? random.nextLong(half) + random.nextLong(half) : 0);
+  }
+
+  /** The same at every asking of a question. New draws that cost nothing could be averaged away. */
+  public Duration fixedPause(Duration longest, long question) {
+    if (keyed == null) {
+      return Duration.ZERO;
+    }
+    Hasher seed = keyed.newHasher().putUnencodedChars("pause").putLong(question);
+    return pause(longest, new SplittableRandom(seed.putLong(longest.toNanos()).hash().asLong()));
+  }
+
+  /** It grows with the work on one patient, since the asker chooses that. */
+  public static Duration longestPause(Duration work) {
+    return Comparators.max(USUAL_LONGEST_PAUSE, work.multipliedBy(PAUSE_PER_WORK));
   }
 
   public Object count(Tally tally) {

@@ -1,13 +1,17 @@
 package org.halvern.gateway.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.gateway.privacy.Disclosure.USUAL_LONGEST_PAUSE;
 
+import com.google.common.math.Stats;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Withdrawals;
 import org.junit.jupiter.api.Test;
@@ -55,10 +59,30 @@ class DisclosureTest {
     assertThat(
             IntStream.range(0, 10_000)
                 .filter(
-                    _ -> BLURRED.pause(random).plusMillis(2).compareTo(BLURRED.pause(random)) > 0)
+                    _ ->
+                        BLURRED
+                                .pause(USUAL_LONGEST_PAUSE, random)
+                                .plusMillis(2)
+                                .compareTo(BLURRED.pause(USUAL_LONGEST_PAUSE, random))
+                            > 0)
                 .count())
         .isLessThan(5400);
-    assertThat(Disclosure.EXACT.pause(random)).isZero();
+    assertThat(Disclosure.EXACT.pause(USUAL_LONGEST_PAUSE, random)).isZero();
+  }
+
+  @Test
+  void aPauseDeviatesByFiveTimesTheWorkThatItHides() {
+    for (int work : List.of(1, 4, 60, 2000)) {
+      Duration longest = Disclosure.longestPause(Duration.ofMillis(work));
+      Stats fresh = Stats.of(draws(_ -> BLURRED.pause(longest, random)));
+      Stats fixed = Stats.of(draws(question -> BLURRED.fixedPause(longest, question)));
+      assertThat(fresh.populationStandardDeviation()).isGreaterThan(5 * work);
+      assertThat(fixed.populationStandardDeviation()).isGreaterThan(5 * work);
+    }
+  }
+
+  private static LongStream draws(IntFunction<Duration> pause) {
+    return IntStream.range(0, 10_000).mapToObj(pause).mapToLong(Duration::toMillis);
   }
 
   @Test

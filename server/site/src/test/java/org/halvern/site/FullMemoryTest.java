@@ -187,6 +187,15 @@ class FullMemoryTest {
 
   @Test
   void aLargeWriteThatStallsSoonLeavesItsRoomToOthers(@TempDir Path root) throws Exception {
+    assertLeavesItsRoom(root, /* trickles= */ false);
+  }
+
+  @Test
+  void aLargeWriteThatTricklesSoonLeavesItsRoomToOthers(@TempDir Path root) throws Exception {
+    assertLeavesItsRoom(root, /* trickles= */ true);
+  }
+
+  private static void assertLeavesItsRoom(Path root, boolean trickles) throws Exception {
     SiteSettings small = TestCluster.SMALL;
     var settings =
         new SiteSettings(
@@ -200,6 +209,11 @@ class FullMemoryTest {
               + IntStream.range(0, 30_000).mapToObj(event::formatted).collect(joining());
       try (var stalled = new Socket(a.url().getHost(), a.url().getPort())) {
         stalled.getOutputStream().write(start.getBytes(UTF_8));
+        for (int second = 0; trickles && stalled.getInputStream().available() == 0; second++) {
+          assertThat(second).as("the seconds for which it has trickled").isLessThan(60);
+          stalled.getOutputStream().write(' ');
+          Thread.sleep(1000);
+        }
         // Half of the time for which any other connection may be silent.
         stalled.setSoTimeout(60_000);
         assertThat(new String(stalled.getInputStream().readNBytes(12), UTF_8)).endsWith("503");

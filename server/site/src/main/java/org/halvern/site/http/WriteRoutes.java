@@ -114,7 +114,10 @@ public final class WriteRoutes {
       var localIds = new LocalIds(site);
       FormerSpellings spellings = writer.formerSpellings();
       return WriteRequest.parse(
-          RequestBody.open(request, WriteRequest.MAX_BODY_BYTES),
+          new SteadyBody(
+              RequestBody.open(request, WriteRequest.MAX_BODY_BYTES),
+              LARGE_BODY_BYTES,
+              MOST_SILENCE),
           (event, former) -> {
             localIds.check(event);
             account.chargeUpToLargest(event.heapBytes());

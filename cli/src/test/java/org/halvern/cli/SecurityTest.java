@@ -23,6 +23,7 @@ import org.halvern.client.HttpReply;
 import org.halvern.client.QueryRequest;
 import org.halvern.model.Event;
 import org.halvern.node.auth.Authenticator;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -208,6 +209,22 @@ class SecurityTest {
     assertThat(CLUSTER.run("query", limited, "\"W\"").expect(ExitCode.FAILED).err())
         .contains("its 2 queries for the day");
     CLUSTER.run("codes", limited).succeeded();
+  }
+
+  @Test
+  @KnownBug("the trail of a spent token")
+  void aTokenPastItsDailyLimitAddsNoTextToTheTrail() throws Exception {
+    String limited =
+        as(
+            CLUSTER
+                .run("token create", "spent", "--role=counts", "--queries-per-day=1")
+                .succeeded()
+                .out());
+    CLUSTER.run("query", limited, "\"W\"").succeeded();
+    CLUSTER.run("query", limited, "\"W\" -- " + "x".repeat(50_000)).expect(ExitCode.FAILED);
+    JsonNode last = CLUSTER.run("audit", "--json", "--who=spent", "--limit=1").succeeded().json();
+    String text = CLUSTER.run("audit", "--text", last.path("number").asText()).succeeded().out();
+    assertThat(text.length()).as("the trail of a spent token").isLessThan(50_000);
   }
 
   @Test

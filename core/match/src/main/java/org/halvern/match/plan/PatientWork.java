@@ -3,7 +3,6 @@ package org.halvern.match.plan;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Selector;
@@ -20,7 +19,7 @@ public final class PatientWork {
   private static final double MICROS_TO_FILTER = 20;
 
   private final Program program;
-  private final Map<Selector, Double> ofSelectors = new IdentityHashMap<>();
+  private final IdentityHashMap<Selector, Double> ofSelectors = new IdentityHashMap<>();
 
   /** With the times and tests that each has worked out anew, but without the rows that it reads. */
   private final double[] ofOps;

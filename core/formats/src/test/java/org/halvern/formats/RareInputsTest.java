@@ -1,11 +1,14 @@
 package org.halvern.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +33,20 @@ class RareInputsTest {
     write("conditions/part-00000-tid-7-b-1-c000.csv", "START,PATIENT,CODE\n2010-01-01,p,2\n");
     write("conditions/_committed_7", "{'added':['part-00000-tid-7-b-1-c000.csv'],'removed':[]}");
     assertThat(codes()).contains("SNOMED:2").doesNotContain("SNOMED:1");
+  }
+
+  @Test
+  void aFileThatItListsIsNeededAndMayHaveBeenGzipped() throws IOException {
+    write("patients.csv", "Id,BIRTHDATE,GENDER\np,1950-01-01,F\n");
+    write("conditions/part-0-tid-7-a.csv", "START,PATIENT,CODE\n2010-01-01,p,1\n");
+    write("conditions/_committed_7", "{'added':['part-0-tid-7-a.csv','part-1-tid-7-a.csv']}");
+    assertThatThrownBy(this::codes).hasMessageContaining("lacks part-1-tid-7-a.csv");
+
+    Path zipped = root.resolve("conditions/part-1-tid-7-a.csv.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(zipped))) {
+      out.write("START,PATIENT,CODE\n2010-01-01,p,2\n".getBytes(UTF_8));
+    }
+    assertThat(codes()).contains("SNOMED:1", "SNOMED:2");
   }
 
   @Test

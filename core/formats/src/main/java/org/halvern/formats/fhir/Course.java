@@ -41,10 +41,13 @@ record Course(JsonNode drug, List<JsonNode> steps, Notation notation) {
     return stated != null ? stated : Elements.start(drug.path(Extensions.COURSE), notation);
   }
 
-  /** Whether it states a Period with no end, which in FHIR is one that goes on. */
+  /** Whether it states a Period with no end, which goes on unless its doses are counted. */
   boolean hasOpenPeriod() {
     return Stream.concat(
-            timings().map(timing -> timing.path("repeat").path("boundsPeriod")),
+            timings()
+                .map(timing -> timing.path("repeat"))
+                .filter(repeat -> !repeat.has("count"))
+                .map(repeat -> repeat.path("boundsPeriod")),
             Stream.of(drug.path(Extensions.COURSE)))
         .anyMatch(period -> period.has("start") && !period.has("end"));
   }

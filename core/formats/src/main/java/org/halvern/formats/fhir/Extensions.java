@@ -65,8 +65,10 @@ final class Extensions {
           resource.has(time) ? resource.path(time).path("_start") : resource.path("_" + time);
       JsonNode range = find(element, "uncertainPeriod", "timing-uncertainDate").path("valuePeriod");
       fill(resource, DATE, Elements.first(range, "start", "end"));
-      if (!resource.path(time).hasNonNull("start")
-          && (isRelative(element) || isRelative(resource.path(time)))) {
+      if ((isRelative(element) || isRelative(resource.path(time)))
+          && Elements.first(resource.path(time), "start", "end").isMissingNode()
+          && resource.path("dosage").findValues("boundsPeriod").stream()
+              .noneMatch(period -> period.hasNonNull("start"))) {
         resource.put(RELATIVE, true);
       }
     }

@@ -112,6 +112,9 @@ record References(JsonIndex index, String ownServer) {
         putLeast(keys, TextNode.valueOf(Elements.id(resource)));
       }
       case "DiagnosticReport", "Observation" -> {
+        if (!Standing.whyVoid(resource).isEmpty()) {
+          return;
+        }
         putLeast(
             resource
                 .path("hasMember")

@@ -68,7 +68,7 @@ record Remains(Patients patients) {
     } else if (keepAny(
         resource,
         References.listOfResults(type),
-        one -> isUsed.test(Ties.offeredByResult(one)),
+        one -> Standing.whyVoid(resource).isEmpty() && isUsed.test(Ties.offeredByResult(one)),
         needed)) {
       needed.addAll(ClinicalResources.timesOf(type));
       needed.add("issued");

@@ -84,11 +84,25 @@ final class SparkLogs {
       if (name.startsWith(COMMITTED)) {
         Path marker = folder.resolve(name);
         JsonNode lists = parse(Files.readString(marker), marker);
-        lists.path("removed").forEach(one -> removed.add(one.asText()));
-        lists.path("added").forEach(one -> added.add(one.asText()));
+        lists.path("removed").forEach(one -> removed.add(unzipped(one.asText())));
+        lists.path("added").forEach(one -> added.add(unzipped(one.asText())));
       }
     }
-    return name -> {
+    Set<String> present = names.stream().map(SparkLogs::unzipped).collect(Collectors.toSet());
+    Set<String> jobs = present.stream().map(SparkLogs::jobOf).collect(Collectors.toSet());
+    for (String name : added) {
+      // The files of a job that has none left may have been renamed.
+      boolean isDue =
+          !removed.contains(name) && !jobOf(name).isEmpty() && jobs.contains(jobOf(name));
+      if (isDue && !present.contains(name)) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "%s lacks %s, which its %s%s lists; copy the table again"
+                .formatted(folder, name, COMMITTED, jobOf(name)));
+      }
+    }
+    return file -> {
+      String name = unzipped(file);
       Matcher job = JOB.matcher(name);
       boolean isPending =
           job.find()
@@ -97,6 +111,17 @@ final class SparkLogs {
                   : names.contains("_started_" + job.group(1)));
       return !isPending && !removed.contains(name);
     };
+  }
+
+  /** A file may have been compressed after its job. */
+  private static String unzipped(String name) {
+    return name.replaceFirst("(?i)\\.gz$", "");
+  }
+
+  /** Empty if the name shows none. */
+  private static String jobOf(String name) {
+    Matcher job = JOB.matcher(name);
+    return job.find() && name.startsWith("part-") ? job.group(1) : "";
   }
 
   /** The log has the addresses to which the files were written, so only their names count. */

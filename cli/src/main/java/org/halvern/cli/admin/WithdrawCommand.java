@@ -168,7 +168,7 @@ public final class WithdrawCommand extends LedgerCommand {
               String.join(", ", erasure.missing()));
     }
     list(
-        "Not complete, since a restore has undone merges into erased patients, or a change of their --ids. Load those again,"
+        "Not complete, since a restore has undone or brought back merges into erased patients, or a change of their --ids. Load those again,"
             + " or give --erase for these, or --undo for one who is another person",
         "record",
         erasure.revived());

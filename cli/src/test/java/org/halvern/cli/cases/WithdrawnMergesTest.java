@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.halvern.cli.Run;
 import org.halvern.client.QueryRequest;
+import org.halvern.model.Event;
 import org.halvern.node.Deadline;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -470,6 +472,66 @@ final class WithdrawnMergesTest {
       assertThat(membersIn(query)).containsExactly("later");
       assertThat(erasure.exitCode()).isEqualTo(3);
       assertThat(erasure.out()).contains("  " + id("new"));
+    }
+  }
+
+  @Test
+  void anErasureFollowsNoMistakenMergeThatARestoreBroughtBack(@TempDir Path own)
+      throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords()).succeeded();
+      String before = sites.client().query(QueryRequest.of("\"*\"")).snapshotId();
+      restoreMistakenMergeAndReload(sites);
+
+      Run query = sites.run("query", "--members", "--snapshot", before, "\"LOINC:2823-3\"");
+      assertThat(membersIn(query.succeeded())).containsExactly("old");
+    }
+  }
+
+  @Test
+  @KnownBug("the stranger's correction")
+  void aCorrectionOutlastsAMistakenMergeThatARestoreBroughtBack(@TempDir Path own)
+      throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords()).succeeded();
+      Event result = sites.only(id("old"), Hospitals.POTASSIUM);
+      sites.write("a", Hospitals.corrected(result, result.time(), 9));
+      restoreMistakenMergeAndReload(sites);
+
+      assertThat(sites.with(Hospitals.POTASSIUM))
+          .as("the stranger's correction")
+          .containsExactly(id("old") + " 9.0");
+    }
+  }
+
+  private void restoreMistakenMergeAndReload(Hospitals sites) throws IOException {
+    sites.load(export(merged("old", "new"))).succeeded();
+    Path backup = sites.backUp();
+    sites.load(export(patient("old"))).succeeded();
+    sites.run("withdraw", "--erase", id("new")).succeeded();
+    sites.restore(backup);
+    // This waits until the site has erased the patient again.
+    sites.run("withdraw", "--erase", id("third")).succeeded();
+    sites.load(twoRecords(), "--replace", "--yes").succeeded();
+  }
+
+  @Test
+  void aMergeThatIsMadeAgainAfterARestoreCounts(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords()).succeeded();
+      String before = sites.client().query(QueryRequest.of("\"*\"")).snapshotId();
+      Path backup = sites.backUp();
+      sites.load(export(merged("old", "new"))).succeeded();
+      sites.load(export(patient("old"))).succeeded();
+      sites.run("withdraw", "--erase", id("third")).succeeded();
+      sites.restore(backup);
+      sites.run("withdraw", "--erase", id("third")).succeeded();
+      sites.load(mergedRecords(), "--replace", "--yes").succeeded();
+
+      sites.run("withdraw", "--erase", id("new")).succeeded();
+
+      assertThat(sites.run("export", "--site", "a", "--snapshot", before).succeeded().events())
+          .isEmpty();
     }
   }
 

@@ -40,6 +40,10 @@ public record MergeCalls(NodeContext node) {
   public static final RpcMethod<MergedPairs, RecordKeys> CARRY =
       RpcMethod.unary("merges.v1/Carry", MergedPairs.parser(), RecordKeys.parser(), Role.SITE);
 
+  /** Served by the ledger: the records of those merges that only a restore has brought back. */
+  public static final RpcMethod<MergedPairs, RecordKeys> PARTED =
+      RpcMethod.unary("merges.v1/Parted", MergedPairs.parser(), RecordKeys.parser(), Role.SITE);
+
   /** Served by the ledger, which brings its copy of the caller's links up to date. */
   public static final RpcMethod<Nothing, LinksCopied> COPY =
       RpcMethod.unary("merges.v1/Copy", Nothing.parser(), LinksCopied.parser(), Role.SITE);
@@ -51,6 +55,16 @@ public record MergeCalls(NodeContext node) {
     Lists.partition(pairs, PAIRS_PER_CALL)
         .forEach(some -> shown.addAll(compare(COMPARE, some).getKeysList()));
     return shown;
+  }
+
+  /** A ledger that is not upgraded yet knows of none. */
+  public Set<ByteString> partedBeforeLoss(List<MergedPair> pairs) {
+    Set<ByteString> records = new HashSet<>();
+    for (List<MergedPair> some : Lists.partition(pairs, PAIRS_PER_CALL)) {
+      call(PARTED, MergedPairs.newBuilder().addAllPairs(some).build())
+          .ifPresent(parted -> records.addAll(parted.getKeysList()));
+    }
+    return records;
   }
 
   /** The ledger also follows the site's changes of ids, so it is called even with no pairs. */

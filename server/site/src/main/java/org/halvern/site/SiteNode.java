@@ -97,8 +97,8 @@ public final class SiteNode implements AutoCloseable {
     var keeper =
         new WithdrawalKeeper(
             node.self().requireSite(), log, state, reporter, ledgerClient.withdrawals());
-    var patientEraser = new PatientEraser(log, state, eraser, keeper);
     var merges = new MergeKeeper(log, state, keeper, new MergeCalls(node));
+    var patientEraser = new PatientEraser(log, state, eraser, keeper, merges);
     BulkLoader loader =
         new BulkLoader(
             log,

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -229,6 +230,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   List<MergedPair> mergesLostBy(String site) {
     return locked(() -> open().mergesLostBy(site));
+  }
+
+  Set<MergedPair> partedBeforeLoss(String site) {
+    return Set.copyOf(locked(() -> open().partedBeforeLoss(site)));
   }
 
   BitSet renamedBeforeLoss(String site) {

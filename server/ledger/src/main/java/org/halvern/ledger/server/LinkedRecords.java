@@ -61,6 +61,9 @@ final class LinkedRecords {
     node.rpcServer().handleBlocking(MergeCalls.COMPARE, (pairs, _) -> compare(pairs));
     node.rpcServer()
         .handleBlocking(
+            MergeCalls.PARTED, (pairs, call) -> partedAmong(pairs, call.caller().requireSite()));
+    node.rpcServer()
+        .handleBlocking(
             MergeCalls.CARRY,
             (pairs, call) -> {
               carryMissed(call.caller().name(), call.caller().requireSite(), pairs.getPairsList());
@@ -77,11 +80,12 @@ final class LinkedRecords {
   }
 
   /**
-   * The records that a restore has parted from erased patients, and so may have their events again.
-   * An erasure or an undo of each settles that, as does a load that merges it again.
+   * The hidden records that a restore has parted from erased patients, or merged with them again.
+   * An erasure or an undo of each settles that, as does a load that repeats what was lost.
    */
   List<String> revivedAt(String site, WithdrawalsNow now) {
-    List<MergedPair> lost = sites.machine().mergesLostBy(site);
+    List<MergedPair> lost = new ArrayList<>(sites.machine().mergesLostBy(site));
+    lost.addAll(sites.machine().partedBeforeLoss(site));
     Withdrawals list = lost.isEmpty() ? Withdrawals.NONE : listOf(now);
     Set<ByteString> records =
         lost.stream()
@@ -225,6 +229,15 @@ final class LinkedRecords {
     return shown.build();
   }
 
+  private RecordKeys partedAmong(MergedPairs pairs, String site) {
+    sites.catchUp().run();
+    RecordKeys.Builder parted = RecordKeys.newBuilder();
+    pairs.getPairsList().stream()
+        .filter(sites.wasPartedAt(site))
+        .forEach(pair -> parted.addKeys(pair.getRecord()));
+    return parted.build();
+  }
+
   /** For the links that a withdrawal found neither at their site nor in the copy. */
   private void carryMissed(String who, String site, List<MergedPair> merges) {
     WithdrawalsNow now = admin.withdrawals();
@@ -232,6 +245,8 @@ final class LinkedRecords {
     sites.catchUp().run();
     BitSet renamed = sites.renamedAt(site, sites.machine().linksOf(site).links());
     List<MergedPair> pairs = new ArrayList<>(merges);
+    // The survivor of such a merge has the record's events again, but not the reverse.
+    pairs.removeIf(sites.wasPartedAt(site).and(pair -> !in(list, pair.getRecord()).isHidden()));
     pairs.addAll(NameSearch.renamings(sites.machine(), site, renamed, list::hides));
     Map<Long, List<ByteString>> missed = new HashMap<>();
     for (Set<ByteString> person : new RecordGraph(pairs).all()) {

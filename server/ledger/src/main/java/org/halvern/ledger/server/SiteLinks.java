@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.MergeCalls;
@@ -66,7 +67,8 @@ record SiteLinks(
         bySite.values().stream()
             .flatMap(links -> links.getPairsList().stream())
             .filter(MergedPair::getUnsure)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    bySite.keySet().forEach(site -> overruled.addAll(machine.partedBeforeLoss(site)));
     Set<ByteString> searched = new HashSet<>();
     while (true) {
       Set<ByteString> fresh =
@@ -98,11 +100,16 @@ record SiteLinks(
 
   /** No load can part the records that a retired site has merged by mistake. */
   private List<MergedPair> mergesOf(String site, MergedPairs links) {
-    return machine.isRetired(site)
-        ? links.getPairsList().stream()
-            .map(pair -> pair.toBuilder().setUnsure(true).build())
-            .toList()
-        : links.getPairsList();
+    Predicate<MergedPair> isUnsure = machine.isRetired(site) ? _ -> true : wasPartedAt(site);
+    return links.getPairsList().stream()
+        .map(pair -> isUnsure.test(pair) ? LinkCopies.unsure(pair) : pair)
+        .toList();
+  }
+
+  /** Whether the site has this merge only because a restore has undone its parting. */
+  Predicate<MergedPair> wasPartedAt(String site) {
+    Set<MergedPair> parted = machine.partedBeforeLoss(site);
+    return pair -> parted.contains(LinkCopies.unsure(pair));
   }
 
   /** Returns whether the copy now has all that the site had when this was called. */
@@ -131,19 +138,22 @@ record SiteLinks(
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "site " + site + " has no leader");
     }
     long generation = copy.generation();
-    for (ChangeLinks.Builder change : changes(copy.links(), now, machine.mergesLostBy(site))) {
+    for (ChangeLinks.Builder change : changes(copy.links(), now, machine.mergesLostBy(site), machine.partedBeforeLoss(site))) {
       admin.changeLinks(site, change.setGeneration(generation++).build());
     }
   }
 
   private static List<ChangeLinks.Builder> changes(
-      MergedPairs from, MergedPairs to, List<MergedPair> lost) {
+      MergedPairs from, MergedPairs to, List<MergedPair> lost, Set<MergedPair> parted) {
     Set<MergedPair> before = Set.copyOf(from.getPairsList());
     Set<MergedPair> after = Set.copyOf(to.getPairsList());
     List<ChangeLinks.Builder> changes = new ArrayList<>();
     Iterables.partition(Sets.difference(after, before), MergeCalls.PAIRS_PER_CALL)
         .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllAdded(some)));
-    Iterables.partition(Sets.difference(before, after), MergeCalls.PAIRS_PER_CALL)
+    // A parted merge that the backup did not bring back counts as any other if it is made again.
+    Set<MergedPair> notBack =
+        Sets.difference(parted, after.stream().map(LinkCopies::unsure).collect(Collectors.toSet()));
+    Iterables.partition(Sets.union(Sets.difference(before, after), notBack), MergeCalls.PAIRS_PER_CALL)
         .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllRemoved(some)));
     Set<ByteString> merged = after.stream().map(MergedPair::getRecord).collect(Collectors.toSet());
     Iterables.partition(

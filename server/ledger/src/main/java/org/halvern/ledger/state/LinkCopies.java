@@ -20,6 +20,8 @@ public final class LinkCopies {
 
   private static final String KEPT = "kept";
   private static final String LOST = "lost";
+  private static final String PARTED = "parted";
+  private static final String PARTED_BEFORE_LOSS = "parted before a loss";
   private static final String RENAMED_BEFORE_LOSS = "renamed before a loss";
 
   private final Store store;
@@ -42,6 +44,11 @@ public final class LinkCopies {
     return pairs(site, LOST);
   }
 
+  /** The merges that a load had undone, and a restore may have brought back. All are unsure. */
+  List<MergedPair> partedBeforeLoss(String site) {
+    return pairs(site, PARTED_BEFORE_LOSS);
+  }
+
   /** The ordinals of the patients whose ids had changed when a loss was accepted. */
   BitSet renamedBeforeLoss(String site) {
     return bits(key(site, RENAMED_BEFORE_LOSS));
@@ -54,9 +61,12 @@ public final class LinkCopies {
   /** The load that would part them may never come, so they are unsure from now on. */
   void noteLoss(String site) {
     for (MergedPair pair : pairs(site, KEPT)) {
-      MergedPair lost = pair.toBuilder().setUnsure(true).build();
       store.delete(key(site, KEPT, pair));
-      store.put(key(site, LOST, lost), lost);
+      store.put(key(site, LOST, unsure(pair)), unsure(pair));
+    }
+    for (MergedPair pair : pairs(site, PARTED)) {
+      store.delete(key(site, PARTED, pair));
+      store.put(key(site, PARTED_BEFORE_LOSS, pair), pair);
     }
     BitSet renamed = bits(key(site, "renamed"));
     if (!renamed.isEmpty()) {
@@ -89,12 +99,28 @@ public final class LinkCopies {
       throw new Refusal(Refusal.Kind.CONFLICT, "the links of site " + site + " have just changed");
     }
     store.putLong(key(site, "generation"), change.getGeneration() + 1);
-    change.getRemovedList().forEach(pair -> store.delete(key(site, KEPT, pair)));
+    change.getRemovedList().forEach(pair -> remove(site, pair));
     change.getRegainedList().forEach(pair -> store.delete(key(site, LOST, pair)));
-    change.getAddedList().forEach(pair -> store.put(key(site, KEPT, pair), pair));
+    for (MergedPair pair : change.getAddedList()) {
+      store.put(key(site, KEPT, pair), pair);
+      store.delete(key(site, PARTED, unsure(pair)));
+    }
     if (change.hasRenamed()) {
       store.put(key(site, "renamed"), change.getRenamed().toByteArray());
     }
+  }
+
+  /** A merge that has only become sure or unsure is not parted. */
+  private void remove(String site, MergedPair pair) {
+    store.delete(key(site, KEPT, pair));
+    if (store.get(key(site, KEPT, pair.toBuilder().setUnsure(!pair.getUnsure()).build())) == null) {
+      store.delete(key(site, PARTED_BEFORE_LOSS, unsure(pair)));
+      store.put(key(site, PARTED, unsure(pair)), unsure(pair));
+    }
+  }
+
+  public static MergedPair unsure(MergedPair pair) {
+    return pair.toBuilder().setUnsure(true).build();
   }
 
   private static byte[] key(String site, String kind, MergedPair pair) {

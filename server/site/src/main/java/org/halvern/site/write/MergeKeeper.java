@@ -22,6 +22,8 @@ import org.halvern.site.proto.SourceChange;
 import org.halvern.site.source.ChangedIds;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.source.LoadedMerges;
+import org.halvern.site.proto.MergedAway;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.KeptMerges;
 import org.halvern.site.state.SiteState;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,17 @@ public final class MergeKeeper {
     return list.hidden() == list.id().erased() ? Set.of() : ledger.shownBesideHidden(pairs);
   }
 
+  /** See {@link KeptMerges#intoErased}. A merge that a restore has brought back does not count. */
+  List<MergedAway> intoErased(Contents contents, Withdrawals list) {
+    Set<Merge> merges = contents.sources().merges().all();
+    Set<ByteString> parted = ledger.partedBeforeLoss(pairsOf(merges.stream()).toList());
+    return contents
+        .sources()
+        .merges()
+        .without(parted)
+        .intoErased(withdrawals.site(), contents.store(), contents.sources().all(), list);
+  }
+
   /** Answers {@link MergeCalls#LIST}. */
   public MergedPairs list(PairsAfter after) {
     if (!log.replica().isLeader()) {
@@ -151,7 +164,7 @@ public final class MergeKeeper {
     }
     boolean mayHaveDropped = hasListedStaged.getAndSet(false);
     var now = new Copied(merges(), idChanges(), state.contents().progress().enrolment());
-    boolean hasNeverLinked = copied == null && now.merges.isEmpty() && now.idChanges.isEmpty();
+    boolean hasNeverLinked = copied == null && now.merges.isEmpty() && now.idChanges.isEmpty() && now.by.getLosses() == 0;
     if (mayHaveDropped || !(hasNeverLinked || now.equals(copied))) {
       // This equals no state of an enrolled site, so a failure is tried again.
       copied = new Copied(Set.of(), Set.of(), Enrolment.getDefaultInstance());

@@ -33,13 +33,15 @@ public final class PatientEraser {
   private final SiteState state;
   private final Eraser eraser;
   private final WithdrawalKeeper keeper;
+  private final MergeKeeper merges;
   private volatile Deadline rest = Deadline.now();
 
-  public PatientEraser(SiteLog log, SiteState state, Eraser eraser, WithdrawalKeeper keeper) {
+  public PatientEraser(SiteLog log, SiteState state, Eraser eraser, WithdrawalKeeper keeper, MergeKeeper merges) {
     this.log = log;
     this.state = state;
     this.eraser = eraser;
     this.keeper = keeper;
+    this.merges = merges;
   }
 
   /** Does whatever is due. For one thread. */
@@ -63,11 +65,7 @@ public final class PatientEraser {
     Withdrawals list = keeper.catchUp();
     PatientTable table = contents.store().patients();
     List<Integer> patients = toErase(table, list);
-    List<MergedAway> mergedAway =
-        contents
-            .sources()
-            .merges()
-            .intoErased(keeper.site(), contents.store(), contents.sources().all(), list);
+    List<MergedAway> mergedAway = merges.intoErased(contents, list);
     if (contents.isReplaced()) {
       // The numbers may be those of another history.
       return;

@@ -375,6 +375,30 @@ final class WithdrawnMergesTest {
   }
 
   @Test
+  void aHiddenPatientDoesNotShowInALaterPartUnderOtherIds() throws IOException {
+    load(twoRecords(), "--ids", "network").succeeded();
+    run("withdraw", id("third"));
+    load(twoRecords(), "--replace", "--ids", "local").succeeded();
+    Path later = export(patient("third"), result("r3", "third"));
+
+    requireStop(load(later), "withdraw local:a:" + id("third"));
+    run("withdraw", "local:a:" + id("third"));
+    load(later).succeeded();
+
+    assertThat(members()).containsExactly("new", "old");
+  }
+
+  @Test
+  void anUndoLeavesTheWithdrawalOfARecordMergedUnderFormerIds() throws IOException {
+    load(mergedRecords(), "--ids", "network").succeeded();
+    load(mergedRecords(), "--replace", "--ids", "local", "--yes").succeeded();
+    run("withdraw", id("old"), id("new"));
+
+    assertThat(run("withdraw", "--undo", id("new")).out()).contains("Still hidden");
+    assertThat(members()).isEmpty();
+  }
+
+  @Test
   void unknownPseudonymsAreCountedApartAndStillRecorded() throws IOException {
     load(mergedRecords()).succeeded();
 

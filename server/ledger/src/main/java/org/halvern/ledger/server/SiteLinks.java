@@ -68,16 +68,26 @@ record SiteLinks(
             .flatMap(links -> links.getPairsList().stream())
             .filter(MergedPair::getUnsure)
             .collect(Collectors.toCollection(HashSet::new));
-    bySite.keySet().forEach(site -> overruled.addAll(machine.partedBeforeLoss(site)));
+    Set<ByteString> formerNames = new HashSet<>();
     Set<ByteString> searched = new HashSet<>();
     while (true) {
       Set<ByteString> fresh =
           Set.copyOf(Sets.difference(new RecordGraph(pairs).recordsOf(records), searched));
       if (!searched.addAll(fresh)) {
+        // A site marks the merges under former ids alike, though no admin has overruled them.
+        overruled.removeIf(
+            pair -> formerNames.contains(pair.getRecord()) || formerNames.contains(pair.getSurvivor()));
+        bySite.keySet().forEach(site -> overruled.addAll(machine.partedBeforeLoss(site)));
         return new Found(pairs, unasked, overruled);
       }
       var search = new NameSearch(machine, fresh);
-      bySite.forEach((site, links) -> pairs.addAll(search.renamings(site, renamedAt(site, links))));
+      bySite.forEach(
+          (site, links) -> {
+            for (MergedPair renaming : search.renamings(site, renamedAt(site, links))) {
+              pairs.add(renaming);
+              formerNames.add(renaming.getRecord());
+            }
+          });
     }
   }
 

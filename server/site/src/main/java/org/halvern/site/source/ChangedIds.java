@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Function;
+import org.halvern.ledger.MergeCalls;
+import org.halvern.site.proto.Merge;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
@@ -20,10 +24,22 @@ import org.halvern.storage.EventStore;
 public final class ChangedIds {
   private final LoadRequest request;
   private final EventStore store;
+  private final Function<List<Merge>, Set<ByteString>> shownBesideHidden;
   private final boolean hasChangedBefore;
   private String lastPatient = "";
 
-  public ChangedIds(LoadRequest request, EventStore store, Set<IdChange> earlier) {
+  /** The patients who are new to the site, and have not been set against the hidden ones yet. */
+  private final Set<String> newcomers = new LinkedHashSet<>();
+
+  /**
+   * @param shownBesideHidden gives the visible records whose counterpart in a merge is hidden
+   */
+  public ChangedIds(
+      LoadRequest request,
+      EventStore store,
+      Set<IdChange> earlier,
+      Function<List<Merge>, Set<ByteString>> shownBesideHidden) {
+    this.shownBesideHidden = shownBesideHidden;
     this.request = request;
     this.store = store;
     hasChangedBefore =
@@ -35,7 +51,7 @@ public final class ChangedIds {
                         || request.lineage().formerNames().contains(source));
   }
 
-  /** An erased patient may first come with a later load than the change. For one thread. */
+  /** A withdrawn patient may first come with a later load than the change. For one thread. */
   public Difference.Events watching(Difference.Events events) {
     if (!hasChangedBefore) {
       return events;
@@ -44,22 +60,48 @@ public final class ChangedIds {
       Event event = events.next();
       if (event != null && !event.deleted() && !event.patient().equals(lastPatient)) {
         lastPatient = event.patient();
-        stopIfErasedBefore(request.patient(lastPatient));
+        check(request.patient(lastPatient));
+      }
+      if (event == null || newcomers.size() == MergeCalls.PAIRS_PER_CALL) {
+        stopIfHiddenBefore();
       }
       return event;
     };
   }
 
   /** If the site has the name already, the user has answered. */
-  private void stopIfErasedBefore(String name) {
+  private void check(String name) {
     Withdrawals list = request.withdrawals();
-    if (list.erases(Texts.underOtherIds(name, request.site()))
-        && !list.erases(name)
-        && store.patients().numberOf(name) < 0) {
-      request.stop(
-          "this source has had other --ids, under which a patient of this load was erased. Have an admin erase %s too, or give --yes if that is another person"
-              .formatted(name));
+    if (list.erases(name) || store.patients().numberOf(name) >= 0) {
+      return;
     }
+    if (list.erases(Texts.underOtherIds(name, request.site()))) {
+      stop("was erased", "erase", name);
+    } else {
+      newcomers.add(name);
+    }
+  }
+
+  /** Only the ledger can tell who is hidden. */
+  private void stopIfHiddenBefore() {
+    Set<ByteString> shown = shownBesideHidden.apply(newcomers.stream().map(this::linkOf).toList());
+    newcomers.stream()
+        .filter(name -> !shown.isEmpty() && shown.contains(KeptMerges.keyOf(name)))
+        .forEach(name -> stop("has withdrawn", "withdraw", name));
+    newcomers.clear();
+  }
+
+  private Merge linkOf(String name) {
+    return Merge.newBuilder()
+        .setRecordKey(KeptMerges.keyOf(Texts.underOtherIds(name, request.site())))
+        .setSurvivorKey(KeptMerges.keyOf(name))
+        .build();
+  }
+
+  private void stop(String state, String remedy, String name) {
+    request.stop(
+        "this source has had other --ids, under which a patient of this load %s. Have an admin %s %s too, or give --yes if that is another person"
+            .formatted(state, remedy, name));
   }
 
   public void describeIn(SourceChange.Builder change) {

@@ -152,7 +152,7 @@ public final class KeptMerges {
         });
   }
 
-  private static ByteString keyOf(String name) {
+  public static ByteString keyOf(String name) {
     return ByteString.copyFrom(Withdrawals.keysOf(List.of(name)));
   }
 

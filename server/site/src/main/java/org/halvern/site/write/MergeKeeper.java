@@ -67,7 +67,7 @@ public final class MergeKeeper {
   }
 
   ChangedIds idsOf(LoadRequest request) {
-    return new ChangedIds(request, state.contents().store(), idChanges());
+    return new ChangedIds(request, state.contents().store(), idChanges(), this::shownBesideHidden);
   }
 
   /**

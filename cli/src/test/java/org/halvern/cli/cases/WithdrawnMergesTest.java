@@ -378,7 +378,7 @@ final class WithdrawnMergesTest {
   void aHiddenPatientDoesNotShowInALaterPartUnderOtherIds() throws IOException {
     load(twoRecords(), "--ids", "network").succeeded();
     run("withdraw", id("third"));
-    load(twoRecords(), "--replace", "--ids", "local").succeeded();
+    load(twoRecords(), "--replace", "--ids", "local", "--yes").succeeded();
     Path later = export(patient("third"), result("r3", "third"));
 
     requireStop(load(later), "withdraw local:a:" + id("third"));
@@ -525,6 +525,24 @@ final class WithdrawnMergesTest {
       assertThat(sites.with(Hospitals.POTASSIUM))
           .as("the stranger's correction")
           .containsExactly(id("old") + " 9.0");
+    }
+  }
+
+  @Test
+  void anErasureIsNotCompleteOnceARestoreHasGivenItsMergeToAnother(@TempDir Path own)
+      throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(twoRecords()).succeeded();
+      sites.load(export(merged("old", "new"))).succeeded();
+      Path backup = sites.backUp();
+      sites.load(export(merged("old", "third"), patient("third"))).succeeded();
+      sites.run("withdraw", "--erase", id("third")).succeeded();
+      sites.restore(backup);
+
+      Run repeat = sites.run("withdraw", "--erase", id("third"));
+
+      assertThat(repeat.exitCode()).isEqualTo(3);
+      assertThat(repeat.out()).contains(id("old"));
     }
   }
 

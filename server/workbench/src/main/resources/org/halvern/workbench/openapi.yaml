@@ -929,6 +929,7 @@ paths:
                 patients: {type: array, minItems: 1, maxItems: 100000, items: {type: string}}
                 erase: {type: boolean, description: Also has every site remove their events. It cannot be undone.}
                 undo: {type: boolean, description: Gets 409 if one of the patients was erased.}
+                otherPerson: {type: boolean, description: "With `undo`: they are not the withdrawn patients who are linked with them by a change of ids, or by a merge that no site vouches for."}
       responses:
         "200":
           description: Every later answer follows it. With `erase`, ask with GET until `complete` is true.

@@ -76,7 +76,8 @@ record SiteLinks(
       if (!searched.addAll(fresh)) {
         // A site marks the merges under former ids alike, though no admin has overruled them.
         overruled.removeIf(
-            pair -> formerNames.contains(pair.getRecord()) || formerNames.contains(pair.getSurvivor()));
+            pair ->
+                formerNames.contains(pair.getRecord()) || formerNames.contains(pair.getSurvivor()));
         bySite.keySet().forEach(site -> overruled.addAll(machine.partedBeforeLoss(site)));
         return new Found(pairs, unasked, overruled);
       }
@@ -148,7 +149,8 @@ record SiteLinks(
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "site " + site + " has no leader");
     }
     long generation = copy.generation();
-    for (ChangeLinks.Builder change : changes(copy.links(), now, machine.mergesLostBy(site), machine.partedBeforeLoss(site))) {
+    for (ChangeLinks.Builder change :
+        changes(copy.links(), now, machine.mergesLostBy(site), machine.partedBeforeLoss(site))) {
       admin.changeLinks(site, change.setGeneration(generation++).build());
     }
   }
@@ -163,9 +165,14 @@ record SiteLinks(
     // A parted merge that the backup did not bring back counts as any other if it is made again.
     Set<MergedPair> notBack =
         Sets.difference(parted, after.stream().map(LinkCopies::unsure).collect(Collectors.toSet()));
-    Iterables.partition(Sets.union(Sets.difference(before, after), notBack), MergeCalls.PAIRS_PER_CALL)
+    Iterables.partition(
+            Sets.union(Sets.difference(before, after), notBack), MergeCalls.PAIRS_PER_CALL)
         .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllRemoved(some)));
-    Set<ByteString> merged = after.stream().map(MergedPair::getRecord).collect(Collectors.toSet());
+    Set<ByteString> merged =
+        after.stream()
+            .filter(pair -> !parted.contains(LinkCopies.unsure(pair)))
+            .map(MergedPair::getRecord)
+            .collect(Collectors.toSet());
     Iterables.partition(
             Iterables.filter(lost, pair -> merged.contains(pair.getRecord())),
             MergeCalls.PAIRS_PER_CALL)

@@ -18,11 +18,11 @@ import org.halvern.model.Refusal;
 import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.IdChange;
 import org.halvern.site.proto.Merge;
+import org.halvern.site.proto.MergedAway;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.source.ChangedIds;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.source.LoadedMerges;
-import org.halvern.site.proto.MergedAway;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.KeptMerges;
 import org.halvern.site.state.SiteState;
@@ -164,7 +164,11 @@ public final class MergeKeeper {
     }
     boolean mayHaveDropped = hasListedStaged.getAndSet(false);
     var now = new Copied(merges(), idChanges(), state.contents().progress().enrolment());
-    boolean hasNeverLinked = copied == null && now.merges.isEmpty() && now.idChanges.isEmpty() && now.by.getLosses() == 0;
+    boolean hasNeverLinked =
+        copied == null
+            && now.merges.isEmpty()
+            && now.idChanges.isEmpty()
+            && now.by.getLosses() == 0;
     if (mayHaveDropped || !(hasNeverLinked || now.equals(copied))) {
       // This equals no state of an enrolled site, so a failure is tried again.
       copied = new Copied(Set.of(), Set.of(), Enrolment.getDefaultInstance());

@@ -36,7 +36,8 @@ public final class PatientEraser {
   private final MergeKeeper merges;
   private volatile Deadline rest = Deadline.now();
 
-  public PatientEraser(SiteLog log, SiteState state, Eraser eraser, WithdrawalKeeper keeper, MergeKeeper merges) {
+  public PatientEraser(
+      SiteLog log, SiteState state, Eraser eraser, WithdrawalKeeper keeper, MergeKeeper merges) {
     this.log = log;
     this.state = state;
     this.eraser = eraser;

@@ -546,6 +546,22 @@ final class WithdrawnMergesTest {
     }
   }
 
+  @Test
+  @KnownBug("called complete")
+  void norIfThatRecordNeverHadAnEventUnderItsOwnId(@TempDir Path own) throws IOException {
+    try (var sites = new Hospitals(own)) {
+      sites.load(mergedRecords()).succeeded();
+      Path backup = sites.backUp();
+      sites.load(export(merged("old", "third"), patient("third"))).succeeded();
+      sites.run("withdraw", "--erase", id("third")).succeeded();
+      sites.restore(backup);
+
+      Run repeat = sites.run("withdraw", "--erase", id("third"));
+
+      assertThat(repeat.exitCode()).as("called complete").isEqualTo(3);
+    }
+  }
+
   private void restoreMistakenMergeAndReload(Hospitals sites) throws IOException {
     sites.load(export(merged("old", "new"))).succeeded();
     Path backup = sites.backUp();

@@ -8,12 +8,15 @@ Models that had not written the code left these. None has a test. Those marked *
 - *Seen:* an Encounter that was reclassed from `IMP` to `OBSENC` is still a stay.
 - `--instead-of` seems to drop the old source's traces of superseded ids. No test names the stop for a resource that "may have gained" an event.
 - Pruning over a million traces of removed ids is untested.
+- *Seen:* a whole `--replace` that lacks a type which 0.4.0 kept asks for a whole `--replace`, and does not name the type. An emergency visit with only a tag corrected kept its midnight start through the reload.
+- An event file's derived ids can miss once their unload has expired.
 
 ## Withdrawals
 
 - A site that goes down within a second of parting two records leaves their merge in the ledger's copy.
 - A dealt load checks a change of `--ids` against the withdrawals only at its first site.
 - The checker fails an act that a concurrent one rightly overtook, with 409. With `--withdrawals` it compares noise only while it is sure who is hidden.
+- *Seen:* for half a second after a rebuild on empty disks, a returning site's complete answers listed withdrawn patients' linked names. After an unload, its expiry and a reload with local ids, withdrawing the former name hid nobody.
 - Not tried: an erasure during a restore or a rebuild, or beside waiting parts; over 16,384 merges.
 
 ## The ledger and disks
@@ -24,8 +27,8 @@ Models that had not written the code left these. None has a test. Those marked *
 - A turn that was taken before the ledger switched stays valid, though acts from before then leave no record.
 - *Seen:* a repeated `accept-loss` names neither the lost version nor what to send again.
 - Only one replica holds the mark of a restore.
-- A ledger that its audit trail has filled seems to refuse `archive-audit` and `token revoke` too. A token past its daily limit may still write 2 MB to that trail with each request.
-- A large write that trickles in may keep other large writes out.
+- If two of a site's replicas die between a deal's pledge and its adoption, the survivor cannot serve new snapshots. If a site dies during a deal, corrections of its rows get 503 at the others.
+- A ledger leader that is paused for over 2 s while it polls the clocks may make a snapshot with no date.
 
 ## Answers
 
@@ -33,7 +36,6 @@ Models that had not written the code left these. None has a test. Those marked *
 
 ## The checks
 
-- *Seen:* an emptied ledger's audit numbers jump at `ledger-forgot`, which neither the manual nor the judge expects. The judge also takes any `ledger-restarted` on trust.
+- The judge takes any `ledger-restarted` on trust.
 - The history checker has no late copies of a forced expiry, a rebuild or an act on a site.
-- *Seen:* `retire-site` is silent for a minute before it asks for `--lose-withdrawals`, since that refusal is a 503, which it repeats.
 - *Seen,* at a load of 100 on 32 cores: `CodeSearchTest.aCountsTokenFindsOnlyTextThatManyPatientsHave` missed a site.

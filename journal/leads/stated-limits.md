@@ -10,11 +10,6 @@ It leaves out 2,000,000 withdrawals, 1,000 pins, 10,000 versions and 256 MiB of 
 
 - A node named `ca` cannot overwrite `ca.crt`: `bundle` refuses it (`LayoutTest.norByANodeOfItsName`).
 
-## Likely by reading, with no test
-
-- A token past its daily limit still writes its text to the trail: `Coordinator.begin` records a query before `Asker.pay` counts it.
-- A large write that sends a byte every few seconds keeps its memory: `WriteRoutes` limits only silence.
-
 ## Not tried
 
 - Hundreds of revisions of the same ids, a long log on a full disk, and pruning a million traces.

@@ -57,6 +57,10 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
     }
   }
 
+  public static void copy(Path from, Path to) throws IOException {
+    KeptFolder.copy(from, to, _ -> true);
+  }
+
   /** By renaming, so that neither becomes a copy. */
   public static void swap(Path one, Path other) throws IOException {
     Path held = Files.move(one, one.resolveSibling("held"));

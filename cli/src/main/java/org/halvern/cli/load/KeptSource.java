@@ -238,11 +238,19 @@ final class KeptSource implements Closeable {
         && (isConfirmed || state.generation() < Long.parseLong(followed));
   }
 
-  /** Without the folder's notes, nothing says which sources a restored site has lost loads of. */
+  /**
+   * A folder that agrees with a restored site may have been restored too. Only a site that has lost
+   * nothing shows that no load came later.
+   */
   private boolean mayHaveLostUnseen(SiteSource site, String format, boolean isStranger) {
     State state = requireNonNull(sites.get(site));
+    boolean isWitnessed =
+        sites.values().stream()
+            .anyMatch(
+                other ->
+                    !other.followsLoss() && other.holdsRows() && other.change() == state.change());
     return state.followsLoss()
-        && (lastNotes.isEmpty() || isStranger)
+        && (lastNotes.isEmpty() || isStranger || !isWitnessed)
         && (format.equals("FHIR") || state.isShare());
   }
 

@@ -153,6 +153,34 @@ final class LoadAfterLossTest {
   }
 
   @Test
+  void aReplayStopsThoughTheFolderIsAsOldAsTheBackup() throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Path tables = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());
+      sites.run("load", "--deal", tables).succeeded();
+      String first = Fhir.patient("p1", 1, "");
+      sites.load(sites.folder("a.ndjson", Fhir.lines(List.of(first)))).succeeded();
+      Path backup = sites.backUp();
+      Path sources = sites.clusterFolder().resolve("sources");
+      TestCluster.copy(sources, folder.resolve("copy"));
+      sites
+          .load(sites.folder("a.ndjson", Fhir.lines(List.of(Fhir.patient("p2", 1, "")))))
+          .succeeded();
+      String dead = Fhir.patient("p2", 2, ",'deceasedDateTime':'2024-03-01'");
+      Path export = sites.folder("a.ndjson", Fhir.lines(List.of(first, dead)));
+      sites.load(export, "--replace").succeeded();
+
+      sites.restore(backup);
+      TestCluster.swap(sources, folder.resolve("copy"));
+
+      assertThat(sites.load(export, "--replace").expect(2).err()).contains("has lost loads");
+      sites.load(export, "--replace", "--yes").succeeded();
+      sites.load(export, "--replace").succeeded();
+      // Site b shows that no load of this source was lost.
+      sites.run("load", "--deal", tables, "--replace").succeeded();
+    }
+  }
+
+  @Test
   void aDealtLoadStopsOnceASiteHasLostOrTakenAwayItsCorrections() throws IOException {
     try (var sites = new Hospitals(folder, List.of("a", "b", "c"))) {
       Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());

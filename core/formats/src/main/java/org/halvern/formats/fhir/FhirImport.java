@@ -380,7 +380,8 @@ public final class FhirImport {
 
   private void declare() {
     var declared = intake.declared();
-    patients.declareMerges(declared, Sets.union(kept.mayHaveOtherMerges(), mergedAtSites));
+    patients.declareMerges(
+        declared, Sets.union(kept.mayHaveOtherMerges(), mergedAtSites), kept.untoldMerges());
     long parted = patients.countPartedFromErased();
     if (parted > 0) {
       intake.warn(

@@ -61,6 +61,7 @@ final class KeptResources implements AutoCloseable {
 
   private List<Staged> batch = new ArrayList<>();
   private int batchBytes;
+  private Map<String, String> untoldMerges = Map.of();
 
   /** Null for all. */
   private @Nullable Set<String> owners = Set.of();
@@ -199,6 +200,9 @@ final class KeptResources implements AutoCloseable {
     if (store.notes().remove(SEND_ALL) != null) {
       store.sendAll();
     }
+    if (!notes.containsKey(MERGES_KNOWN)) {
+      untoldMerges = UntoldMerges.in(store);
+    }
     overlay.run();
     succession.stops().forEach(intake.declared()::stop);
     signs.found().forEach(intake.declared()::error);
@@ -269,6 +273,11 @@ final class KeptResources implements AutoCloseable {
     return Sets.union(
         overlay.subjects().formerlyMerged(),
         owners == null ? Set.of() : Sets.filter(owners, StandIn::isOne));
+  }
+
+  /** See {@link UntoldMerges}. */
+  Map<String, String> untoldMerges() {
+    return untoldMerges;
   }
 
   boolean isOutdated(String type, String id) {

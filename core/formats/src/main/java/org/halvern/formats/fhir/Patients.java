@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -136,18 +137,34 @@ final class Patients {
 
   /**
    * @param changed further records whose merges the load may have changed
+   * @param untold see {@link UntoldMerges}
    */
-  void declareMerges(Declared declared, Set<String> changed) {
+  void declareMerges(Declared declared, Set<String> changed, Map<String, String> untold) {
     for (String id : Sets.union(mergedRecords(), changed)) {
       // An erased record's corrections go too, even if this load has undone its merge.
       if (!survivor(id).equals(id) || StandIn.isOne(id)) {
         declared.merged(id, survivor(id));
       }
-      // A server that deletes a merged record does not say that it was another person's.
-      if (successor(id) != null || isInExport(id)) {
+      if (tellsOfMergeOf(id)) {
         declared.lastRecord(id, lastRecord(id));
       }
     }
+    untold.forEach(
+        (id, last) -> {
+          if (!tellsOfMergeOf(id)) {
+            declared.lastRecord(id, last);
+          }
+        });
+  }
+
+  /** A server that deletes a merged record does not say that it was another person's. */
+  private boolean tellsOfMergeOf(String id) {
+    return successor(id) != null || isInExport(id);
+  }
+
+  /** For each merged record, where its merges end. */
+  Map<String, String> lastRecords() {
+    return Maps.toMap(mergedRecords(), this::lastRecord);
   }
 
   /** The records that an erasure cut down, and whose events would now count. */

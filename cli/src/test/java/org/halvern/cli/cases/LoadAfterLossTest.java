@@ -103,6 +103,23 @@ final class LoadAfterLossTest {
   }
 
   @Test
+  void aSitesOwnLoadStopsOnceSuchADealIsUnloaded() throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Path whole = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p1," + i).toList());
+      try (var asInRelease04 = new Middleman()) {
+        asInRelease04.halveDeal();
+        sites.run("load", "--deal", whole).expect(2);
+        sites.run("load", "--deal", whole, "--replace").succeeded();
+      }
+      sites.write("b", retraction(sites.events("b").getFirst()));
+      sites.run("unload", "--deal", "--source", "omop").succeeded();
+
+      assertThat(sites.load(whole).expect(2).err()).contains("--deal");
+      assertThat(sites.events()).isEmpty();
+    }
+  }
+
+  @Test
   void aWholeExtractStopsWhereItWouldGiveOtherIdsOrLoseItsVisits() throws IOException {
     try (var sites = new Hospitals(folder, List.of("a"))) {
       Path tables = sites.omop("1,p1,7");

@@ -242,7 +242,8 @@ public final class Sources {
   void noteDealt(String name, List<String> sites) {
     if (holdsRows(get(name))) {
       sources.put(name, get(name).toBuilder().addAllDealtTo(sites).build());
-    } else {
+    } else if (get(name).getDealtToCount() > 0) {
+      // Release 0.4 listed no sites, so a later load could not ask them for their corrections.
       sources.put(name, get(name).toBuilder().setUnloadedEverywhere(true).build());
     }
   }

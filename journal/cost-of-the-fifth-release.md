@@ -34,3 +34,21 @@ The same runs against `598492fa`, on a noisier host. The second of 0.4.0 waited 
 | And again with `--replace`, s | 4.6, 5.1, 5.8 | 5.6, 5.1, 5.2 |
 
 All ranges overlap, so these runs settle little. The median of a count's three p50s is 22% higher. In the one quiet pair, the first, queries are within 1%, and a dealt load takes a second longer.
+
+## Near the release
+
+The same runs against `b7ce116c`, on a quiet host. Only a few small fixes came later.
+
+| In the order of the runs | 0.4.0 | `b7ce116c` |
+| --- | --- | --- |
+| A count, p50 ms | 30.4, 31.0, 29.3 | 29.9, 32.2, 29.7 |
+| A count, p99 ms | 115, 112, 116 | 109, **148**, 120 |
+| The page's request, p50 ms | 28.1, 29.8, 27.8 | 29.6, 28.3, 29.1 |
+| The page's request, p99 ms | 110, 118, 96 | 109, 122, 108 |
+| A write, p50 ms | 32.0, 32.8, 32.8 | **34.1, 33.3, 33.4** |
+| A write, p99 ms | 65.8, 63.7, 66.0 | 66.2, 66.8, 65.0 |
+| A first load of GiBleed, s | 4.2, 3.7, 4.1 | 4.0, 4.0, 3.7 |
+| The same with `--deal`, s | 3.9, 4.2, 4.2 | 4.2, 4.2, 4.3 |
+| And again with `--replace`, s | 4.6, 4.9, 4.6 | 4.9, 4.9, 4.8 |
+
+A write's median is 2% slower, and was slower in every run. All other ranges overlap, so the 6% that a count had lost did not show again.

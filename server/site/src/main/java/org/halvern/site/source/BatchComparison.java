@@ -239,7 +239,7 @@ final class BatchComparison {
       add(event);
       // Earlier releases read nearly every row otherwise, and their corrections are carried over.
       if (request.followsKeptRowsOf(Differences.tableOf(found.get().event()))) {
-        keepFormerValues(found.get().event(), event);
+        keepFormerValues(List.of(found.get().event()), event);
       }
       if (!found.get().event().code().equals(event.code())) {
         shared.judge.noteNew(event, isOnlyKept);
@@ -249,9 +249,15 @@ final class BatchComparison {
     }
   }
 
-  private void keepFormerValues(Event old, Event now) {
-    if (request.isDataSet() && Original.isDue(old) && !now.deleted()) {
-      for (String id : FormerValues.rowIdsFor(old, now)) {
+  private void keepFormerValues(List<Event> forms, Event now) {
+    if (request.isDataSet() && !now.deleted()) {
+      List<String> ids =
+          forms.stream()
+              .filter(Original::isDue)
+              .flatMap(old -> FormerValues.rowIdsFor(old, now).stream())
+              .distinct()
+              .toList();
+      for (String id : ids) {
         findings.changesIds = true;
         finder
             .find(id)
@@ -269,15 +275,26 @@ final class BatchComparison {
       add(request.holdsRows() ? asCorrection(event) : event);
     }
     shared.judge.noteNew(event, isOnlyKept);
-    if (mayHaveUnloadedIds) {
-      shared.unloaded.find(finder, event.id()).ifPresent(old -> noteReloaded(old, event));
+    Optional<Row> unloaded =
+        mayHaveUnloadedIds ? shared.unloaded.find(finder, event.id()) : Optional.empty();
+    if (unloaded.isPresent()) {
+      noteReloaded(unloaded.get(), event);
+    } else if (hasLeftBefore(event)) {
+      // Its trace refuses no correction once the id is stored again.
+      keepFormerValues(finder.findFirstRevisions(event.id()), event);
     }
+  }
+
+  private boolean hasLeftBefore(Event event) {
+    return request.isDataSet()
+        && !shared.isFresh
+        && finder.find(SupersededId.rowIdOf(event.id())).isPresent();
   }
 
   private void noteReloaded(Row old, Event now) {
     shared.claimed.add(old);
     if (!old.event().equals(now)) {
-      keepFormerValues(old.event(), now);
+      keepFormerValues(List.of(old.event()), now);
     }
   }
 

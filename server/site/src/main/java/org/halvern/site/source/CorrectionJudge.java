@@ -84,6 +84,9 @@ final class CorrectionJudge {
   /** The ids of those whose source was unloaded, and has not had them since. */
   private final Set<String> unloaded = new HashSet<>();
 
+  /** Of those, the ids in stays of other sources, which may have been other FHIR servers. */
+  private final Set<String> inStaysOfOthers = new HashSet<>();
+
   /** The rows that earlier releases corrected, of which they kept no {@link Original}. */
   private final List<LeftRow> old = new ArrayList<>();
 
@@ -213,7 +216,7 @@ final class CorrectionJudge {
     }
     List<String> keysOfDate = Suspects.keysOfDate(original, correction);
     LeftRow row =
-        mayHaveLeftBefore(original)
+        mayHaveLeftBefore(original) || inStaysOfOthers.contains(id)
             ? new LeftRow(request.site(), id, keysWatched(original, keysOfDate), false)
             : Suspects.leftRow(request.site(), original, correction, isOfResources());
     corrected.put(id, new Corrected(original, row, keysOfDate));
@@ -316,10 +319,11 @@ final class CorrectionJudge {
     if (!request.isOwn(row) || (request.isDataSet() && !request.replaces(row.table()))) {
       ofAnySource.add(row.id());
     }
-    // Another FHIR server may have the same patient's stays.
-    return isOfResources() && Suspects.isCodeOfStay(row.code())
-        ? row
-        : row.ofSource(request.name());
+    // Another FHIR server may have the same patient's stays, so only one of its date is suspect.
+    if (isOfResources() && Suspects.isCodeOfStay(row.code()) && !request.isOwn(row)) {
+      inStaysOfOthers.add(row.id());
+    }
+    return row.ofSource(request.name());
   }
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */

@@ -326,7 +326,9 @@ final class DataSetEvents {
   private @Nullable Event correctionAmong(Stream<String> candidates, Ids ids) {
     Event first = null;
     for (String id : candidates.toList()) {
-      if (!id.equals(ids.stored())) {
+      // An event's own correction outranks whatever a part may do to its former ids.
+      boolean hasItsOwn = first != null && first.id().equals(ids.stored());
+      if (!id.equals(ids.stored()) && !hasItsOwn) {
         corrections.requireNoPartFor(id);
       }
       Event found = corrections.find(batch.finder, id).orElse(null);

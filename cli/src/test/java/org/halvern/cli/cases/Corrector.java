@@ -43,7 +43,8 @@ final class Corrector {
 
   /**
    * It may be refused, but must not miss. A happening whose own fields have changed since is left
-   * alone, because nobody could tell whether the correction means to change them back.
+   * alone, because nobody could tell whether the correction means to change them back. So is one
+   * whose site has been retired.
    */
   void correctFromOld(List<Stored> old, List<Stored> fresh) {
     // Revisions of an id that a file chose count in any order, so it cannot be refused.
@@ -53,6 +54,7 @@ final class Corrector {
             old,
             it ->
                 isTouched(it)
+                    && rowOf(it, old).stream().map(Stored::site).allMatch(sites.names()::contains)
                     && (refusesOldIds
                         ? contentOf(it, old).equals(contentOf(it, fresh))
                         : rowOf(it, old).equals(rowOf(it, fresh))));

@@ -13,6 +13,7 @@ import java.util.List;
 import org.halvern.cli.Run;
 import org.halvern.client.Correction;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,84 @@ final class IdentityFindsTest {
     }
     reload.succeeded();
     assertThat(sites.with(POTASSIUM)).as("the retracted result").isEmpty();
+  }
+
+  @Test
+  void anOutdatedCorrectionUndoesNoMergeThatCameWhileItsRowWasAway() throws IOException {
+    Event old = loadResultThatLeaves();
+    assertOnlyFreshCorrectionsCountOnItsReturn(old);
+  }
+
+  @Test
+  @KnownBug("the outdated correction's refusal")
+  void norOnceTheRowThatLeftIsCompactedAway() throws IOException {
+    Event old = loadResultThatLeaves();
+    sites.run("snapshots", "expire", "--older-than", "0", "--force").succeeded();
+    // An erasure has the segment rewritten.
+    sites.run("withdraw", "--erase", "r").succeeded();
+    assertOnlyFreshCorrectionsCountOnItsReturn(old);
+  }
+
+  private Event loadResultThatLeaves() throws IOException {
+    String other = Fhir.observation("other", 1, "r", "2024-03-01", Fhir.result("6298-4", 5));
+    load(other, Fhir.potassium("o", 1, "p", 41)).succeeded();
+    Event old = sites.only("p", POTASSIUM);
+    sites.load(export(other), "--replace").succeeded();
+    return old;
+  }
+
+  private void assertOnlyFreshCorrectionsCountOnItsReturn(Event old) throws IOException {
+    String merged = Fhir.patient("p", 2, Fhir.mergedInto("q"));
+    load(Fhir.potassium("o", 1, "p", 41), merged, Fhir.patient("q", 1, "")).succeeded();
+    Event outdated = Hospitals.corrected(old, old.time(), 4.1).with(old.details());
+    assertThat(catchThrowable(() -> sites.write("a", outdated)))
+        .as("the outdated correction's refusal")
+        .isNotNull()
+        .hasMessageContaining("new export");
+    Event fresh = sites.only("q", POTASSIUM);
+    sites.write("a", Hospitals.corrected(fresh, fresh.time(), 4.1).with(fresh.details()));
+    assertThat(sites.with(POTASSIUM)).containsExactly("q 4.1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2024-03-06, 2024-03-09, 2", "2024-05-06, 2024-05-09, 0"})
+  void anUnloadedRetractedStayStopsARenamedSourceOnlyAtItsDates(String start, String end, int exit)
+      throws IOException {
+    load(Fhir.stay("v", 1, "p", "2024-03-06", "2024-03-09")).succeeded();
+    sites.write("a", sites.events("a").stream().map(Hospitals::retraction).toArray(Event[]::new));
+    unload();
+    Path renumbered = export(Fhir.stay("w", 1, "p", start, end));
+    sites.load(renumbered, "--source=renamed", "--replace").expect(exit);
+    assertThat(sites.with("ADT:stay")).doesNotContain("p 2024-03-06");
+    sites.load(renumbered, "--source=renamed", "--replace", "--yes").succeeded();
+    sites.load(renumbered, "--source=renamed", "--replace").succeeded();
+  }
+
+  @Test
+  void aWaitingPartOfARowThatOnceGainedACodeHoldsUpNoLoadThatLeavesItAlone() throws IOException {
+    sites.load(omopWithSourceConcept("")).succeeded();
+    Event old = sites.only("p", POTASSIUM);
+    sites.write("a", Hospitals.corrected(old, old.time(), 4.1).with(old.details()));
+    Path twoCodes = omopWithSourceConcept("2,LOINC,6298-4\n");
+    sites.load(twoCodes, "--add").succeeded();
+    List<Event> part = sites.events("a").stream().map(Hospitals::retraction).toList();
+    assertThat(part).hasSize(2);
+    var move = new Correction("move", Hospitals.SITES);
+    sites.client().writePart("a", part, move);
+    sites.load(twoCodes, "--replace").succeeded();
+    sites.client().writePart("b", List.of(Event.retraction("other", 2)), move);
+    sites.client().writePart("a", part, move);
+    sites.load(twoCodes, "--replace").succeeded();
+    assertThat(sites.events()).isEmpty();
+  }
+
+  private Path omopWithSourceConcept(String concept) throws IOException {
+    return sites.folder(
+        "concept.csv",
+        "concept_id,vocabulary_id,concept_code\n3023103,LOINC,2823-3\n" + concept,
+        "measurement.csv",
+        "measurement_id,person_id,value_as_number,measurement_concept_id,"
+            + "measurement_source_concept_id,measurement_date\n1,p,41,3023103,2,2024-01-01\n");
   }
 
   private static String withSecondCoding(String observation) {

@@ -69,8 +69,17 @@ final class IdentityOracle {
     overruled.add(it.number);
   }
 
+  /** It also hides those that the last load left merged with them, even if the source has not. */
+  void noteWithdrawal(List<String> patients) {
+    List<String> persons = patients.stream().map(this::survivorOf).toList();
+    HiddenWorld.PATIENTS.stream()
+        .filter(it -> persons.contains(survivorOf(it)) && !erased.contains(it))
+        .forEach(hidden::add);
+  }
+
   void noteErasure(List<String> patients) {
     erased.addAll(patients);
+    noteWithdrawal(patients);
     // The correction goes with its patient. Whoever gets the row later has lost nothing by that.
     fixes
         .entrySet()

@@ -104,6 +104,7 @@ final class Operator {
   void hide(String patient) {
     command("withdraw", List.of(patient)).succeeded();
     oracle.hidden.addAll(world.recordsOf(patient));
+    oracle.noteWithdrawal(List.of(patient));
     world.everWithdrawn.addAll(world.recordsOf(patient));
   }
 

@@ -192,9 +192,11 @@ final class IdentityFindsTest {
   @KnownBug("the outdated correction's refusal")
   void norOnceTheRowThatLeftIsCompactedAway() throws IOException {
     Event old = loadResultThatLeaves();
+    // An unload's erasure has the segments rewritten, and a backup waits for it.
+    sites.load(sites.omop("1,p,5")).succeeded();
+    sites.run("unload", "--site=a", "--source=omop").succeeded();
     sites.run("snapshots", "expire", "--older-than", "0", "--force").succeeded();
-    // An erasure has the segment rewritten.
-    sites.run("withdraw", "--erase", "r").succeeded();
+    var _ = sites.backUp();
     assertOnlyFreshCorrectionsCountOnItsReturn(old);
   }
 
@@ -245,6 +247,8 @@ final class IdentityFindsTest {
     var move = new Correction("move", Hospitals.SITES);
     sites.client().writePart("a", part, move);
     sites.load(twoCodes, "--replace").succeeded();
+    Path recoded = omopWithSourceConcept("2,LOINC,6299-2\n");
+    assertThat(sites.load(recoded, "--replace").expect(2).err()).contains("waits for another");
     sites.client().writePart("b", List.of(Event.retraction("other", 2)), move);
     sites.client().writePart("a", part, move);
     sites.load(twoCodes, "--replace").succeeded();

@@ -326,18 +326,27 @@ final class DataSetEvents {
   private @Nullable Event correctionAmong(Stream<String> candidates, Ids ids) {
     Event first = null;
     for (String id : candidates.toList()) {
-      // An event's own correction outranks whatever a part may do to its former ids.
-      boolean hasItsOwn = first != null && first.id().equals(ids.stored());
-      if (!id.equals(ids.stored()) && !hasItsOwn) {
+      Event found = corrections.find(batch.finder, id).orElse(null);
+      if (!id.equals(ids.stored()) && !isCarried(found)) {
         corrections.requireNoPartFor(id);
       }
-      Event found = corrections.find(batch.finder, id).orElse(null);
       if (found != null) {
         corrections.noteMet(id);
         first = first == null ? found : first;
       }
     }
     return first;
+  }
+
+  /**
+   * Such a correction stands for its event, so a part under its id cannot miss. A {@link
+   * CarriedCorrection} refuses the load if that would change it.
+   */
+  private boolean isCarried(@Nullable Event correction) {
+    return correction != null
+        && !correction.deleted()
+        && !request.replacesEarlierRelease()
+        && !request.replacesLegacy();
   }
 
   /**

@@ -168,8 +168,9 @@ public final class WithdrawCommand extends LedgerCommand {
               String.join(", ", erasure.missing()));
     }
     list(
-        "Not complete, since a restore has undone or brought back merges into erased patients, or a change of their --ids. Load those again,"
-            + " or give --erase for these, or --undo for one who is another person",
+        "Not complete, since a restore has undone or brought back merges of erased patients, or a"
+            + " change of their --ids. First repeat the lost loads. For each that is still named,"
+            + " give --erase, or --undo if it is another person",
         "record",
         erasure.revived());
     out()

@@ -1310,7 +1310,7 @@ components:
         complete: {type: boolean, description: Whether the erased have left every node's files.}
         erasing: {type: array, items: {type: string}, description: Sites and ledger nodes that are still at work.}
         missing: {type: array, items: {type: string}, description: Sites and ledger nodes that cannot say.}
-        revived: {type: array, items: {type: string}, description: Records that a restore has parted from erased patients.}
+        revived: {type: array, items: {type: string}, description: Records that a restore has parted from erased patients or merged with them again.}
     Texts: {type: array, items: {type: string}}
     Cells:
       type: array

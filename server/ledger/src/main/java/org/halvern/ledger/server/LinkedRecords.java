@@ -84,14 +84,19 @@ final class LinkedRecords {
    * An erasure or an undo of each settles that, as does a load that repeats what was lost.
    */
   List<String> revivedAt(String site, WithdrawalsNow now) {
+    Set<MergedPair> broughtBack = sites.machine().partedBeforeLoss(site);
     List<MergedPair> lost = new ArrayList<>(sites.machine().mergesLostBy(site));
-    lost.addAll(sites.machine().partedBeforeLoss(site));
+    lost.addAll(broughtBack);
     Withdrawals list = lost.isEmpty() ? Withdrawals.NONE : listOf(now);
     Set<ByteString> records =
         lost.stream()
             .filter(pair -> in(list, pair.getSurvivor()).isErased())
             .map(MergedPair::getRecord)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    // The backup files an erased record's events under its survivor again.
+    broughtBack.stream()
+        .filter(pair -> in(list, pair.getRecord()).isErased())
+        .forEach(pair -> records.add(pair.getSurvivor()));
     return new NameSearch(
             sites.machine(), where(records, list, entry -> entry.isHidden() && !entry.isErased()))
         .namesAt(site);

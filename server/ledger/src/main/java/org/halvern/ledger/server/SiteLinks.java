@@ -78,7 +78,6 @@ record SiteLinks(
         overruled.removeIf(
             pair ->
                 formerNames.contains(pair.getRecord()) || formerNames.contains(pair.getSurvivor()));
-        bySite.keySet().forEach(site -> overruled.addAll(machine.partedBeforeLoss(site)));
         return new Found(pairs, unasked, overruled);
       }
       var search = new NameSearch(machine, fresh);
@@ -163,8 +162,8 @@ record SiteLinks(
     Iterables.partition(Sets.difference(after, before), MergeCalls.PAIRS_PER_CALL)
         .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllAdded(some)));
     // A parted merge that the backup did not bring back counts as any other if it is made again.
-    Set<MergedPair> notBack =
-        Sets.difference(parted, after.stream().map(LinkCopies::unsure).collect(Collectors.toSet()));
+    Set<MergedPair> held = after.stream().map(LinkCopies::unsure).collect(Collectors.toSet());
+    Set<MergedPair> notBack = Sets.difference(parted, held);
     Iterables.partition(
             Sets.union(Sets.difference(before, after), notBack), MergeCalls.PAIRS_PER_CALL)
         .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllRemoved(some)));
@@ -173,8 +172,10 @@ record SiteLinks(
             .filter(pair -> !parted.contains(LinkCopies.unsure(pair)))
             .map(MergedPair::getRecord)
             .collect(Collectors.toSet());
+    // A merge that a restore has brought back replaces no other, but it is not lost itself.
     Iterables.partition(
-            Iterables.filter(lost, pair -> merged.contains(pair.getRecord())),
+            Iterables.filter(
+                lost, pair -> held.contains(pair) || merged.contains(pair.getRecord())),
             MergeCalls.PAIRS_PER_CALL)
         .forEach(some -> changes.add(ChangeLinks.newBuilder().addAllRegained(some)));
     if (!from.getRenamed().equals(to.getRenamed())) {

@@ -255,6 +255,22 @@ final class IdentityFindsTest {
     assertThat(sites.events()).isEmpty();
   }
 
+  @Test
+  @KnownBug("the record that was parted")
+  void aWithdrawalFollowsNoMergeThatADealHasUndoneSinceARetirement() throws IOException {
+    sites.add("c");
+    String survivor = Fhir.patient("q", 1, "");
+    Path merged = export(Fhir.patient("p", 1, Fhir.mergedInto("q")), survivor);
+    sites.run("load", "--deal", merged).succeeded();
+    sites.retire("c");
+    Path parted = export(Fhir.patient("p", 2, ""), survivor);
+    sites.run("load", "--deal", parted, "--replace", "--yes").succeeded();
+    sites.run("withdraw", "p").succeeded();
+    assertThat(sites.run("query", "--members", "--json", "\"*\"").succeeded().out())
+        .as("the record that was parted")
+        .contains("\"q\"");
+  }
+
   private Path omopWithSourceConcept(String concept) throws IOException {
     return sites.folder(
         "concept.csv",

@@ -4,6 +4,7 @@ import static org.halvern.model.Times.FOREVER;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.halvern.match.plan.Births;
 import org.halvern.match.plan.Op;
@@ -244,6 +245,9 @@ public final class Evaluator {
     private final int size;
     private final IntObjectHashMap<Column> times = new IntObjectHashMap<>();
 
+    /** The rows that pass each group of tests, since one group may build on another. */
+    private final IntObjectHashMap<BitSet> groups = new IntObjectHashMap<>(0);
+
     Frame(Rows rows) {
       this.rows = rows;
       this.size = rows.size;
@@ -445,7 +449,7 @@ public final class Evaluator {
           }
           yield passes;
         }
-        case Op.Some some -> some(some);
+        case Op.Some some -> group(op, some);
       };
     }
 
@@ -486,15 +490,51 @@ public final class Evaluator {
       return passes;
     }
 
+    private long[] group(int op, Op.Some some) {
+      BitSet passing = groups.get(op);
+      if (passing == null) {
+        long[] passes = some(some);
+        remember(op, passes);
+        return passes;
+      }
+      long[] passes = scratch.longs(size);
+      for (int row = 0; row < size; row++) {
+        passes[row] = passing.get(row) ? 1 : 0;
+      }
+      return passes;
+    }
+
+    private void remember(int op, long[] passes) {
+      // The groups of a dense patient take no more room than one column.
+      if (size >= Scratch.LARGE && groups.size() == Long.SIZE) {
+        groups.clear();
+      }
+      int words = Math.ceilDiv(size, Long.SIZE);
+      scratch.charge(words);
+      long[] bits = new long[words];
+      for (int row = 0; row < size; row++) {
+        bits[row / Long.SIZE] |= passes[row] << (row % Long.SIZE);
+      }
+      groups.put(op, BitSet.valueOf(bits));
+    }
+
     private long[] some(Op.Some some) {
       long[] passed = scratch.longs(size);
       Arrays.fill(passed, 0, size, 0);
+      int left = some.tests().size();
       for (int test : some.tests()) {
         long[] passes = test(test);
+        long most = 0;
         for (int row = 0; row < size; row++) {
           passed[row] += passes[row];
+          most = Math.max(most, passed[row]);
         }
         scratch.release(passes);
+        left--;
+        // Once no row can pass, the other tests are spared. One may sort the spans of a whole OR.
+        if (most + left < some.atLeast()) {
+          break;
+        }
       }
       for (int row = 0; row < size; row++) {
         passed[row] = (some.atLeast() - 1 - passed[row]) >>> 63;

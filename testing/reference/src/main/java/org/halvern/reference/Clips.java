@@ -35,22 +35,16 @@ final class Clips {
 
   /** Whether the dates of the span that holds the step reach to a moment, on that side. */
   boolean reach(Pattern spans, Moment step, Moment moment, boolean last) {
-    Moment edge =
-        Steps.holder(steps.wholes(spans), step)
-            .map(span -> last ? span.to() : span.from())
-            .orElse(step);
+    StepMatch whole = Steps.holder(steps.wholes(spans), step).orElse(StepMatch.period(step, step));
+    Moment edge = last ? whole.to() : whole.from();
     List<ClippedPart> all = parts.computeIfAbsent(spans, ClippedPart::of);
     Moment onClock = Moment.utc(moment.clock());
     return all.stream()
             .noneMatch(part -> isOnDates(part, edge, last) && !isOnDates(part, onClock, last))
         || all.stream()
             .filter(part -> isOnDates(part, onClock, last))
-            .flatMap(
-                part ->
-                    Steps.holding(
-                        steps.wholes(part.spans()), last ? edge : step, last ? step : edge))
-            .findAny()
-            .isPresent();
+            .flatMap(part -> Steps.holding(steps.wholes(part.spans()), whole.to(), whole.from()))
+            .anyMatch(span -> !last || whole.from().local() <= span.to().clock());
   }
 
   private static boolean isOnDates(ClippedPart part, Moment moment, boolean last) {

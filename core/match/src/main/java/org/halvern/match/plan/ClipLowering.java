@@ -78,10 +78,8 @@ final class ClipLowering {
         ClippedPart part = widestFirst.get(i);
         ClippedPart wider = widestFirst.get(i - 1);
         long never = last ? NEVER : -NEVER;
-        int edge = ops.cover(steps.united(clip.spans(), true), ops.start(), last, never, null);
-        int own = steps.united(wider.spans(), true);
-        int isThere = last ? holds(own, edge, ops.start()) : holds(own, ops.start(), edge);
-        noneWider = ops.all(List.of(noneWider, ops.not(isThere)));
+        int edge = edgeOfSpan(clip.spans(), last);
+        noneWider = ops.all(List.of(noneWider, ops.not(isInSpan(wider, clip.spans(), last))));
         if (part.bound(last) != wider.bound(last)) {
           int applies = ops.all(List.of(noneWider, isOnDates(part, edge, last)));
           int bound = ops.add(new Op.Local(ops.fixed(part.bound(last)), last));
@@ -92,6 +90,21 @@ final class ClipLowering {
       }
     }
     return limits;
+  }
+
+  /** Whether the part lies anywhere in the span that holds the step. */
+  private int isInSpan(ClippedPart part, Pattern spans, boolean last) {
+    int own = steps.united(part.spans(), true);
+    int start = edgeOfSpan(spans, false);
+    int end = edgeOfSpan(spans, true);
+    // The evening before a first date lies after its instant, but gives the span no later date.
+    return last
+        ? holds(own, end, start, Op.Limit.of(ops.add(new Op.Local(start, false)), true, false))
+        : holds(own, end, start);
+  }
+
+  private int edgeOfSpan(Pattern spans, boolean last) {
+    return ops.cover(steps.united(spans, true), ops.start(), last, last ? NEVER : -NEVER, null);
   }
 
   private List<ClippedPart> partsOf(Pattern spans) {

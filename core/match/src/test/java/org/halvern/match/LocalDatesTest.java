@@ -592,6 +592,44 @@ class LocalDatesTest {
   }
 
   @Test
+  @KnownBug("the visit's evening")
+  void aDateAloneSharesASpanWithTheEveningOfAnUnclippedPart() {
+    given(
+        "p stay 2020-03-01 2020-03-06",
+        "p visit 2020-03-02T21:00-05:00 2020-03-03T09:00-05:00",
+        "p lab 2020-03-02T22:00-05:00",
+        "p dx 2020-03-03");
+    String place = " IN THE SAME SPAN OF (('stay' CLIPPED FROM '2020-03-03') OR 'visit')";
+    assertMembers("'lab' AND 'dx'" + place, "p");
+    assertThat(answer("'dx' AND 'lab'" + place)).as("the visit's evening").containsKey("p");
+  }
+
+  @Test
+  @KnownBug("the hours before the visit")
+  void aFurtherClipAddsNothingToWhatSpansHold() {
+    given(
+        "p stay 2020-03-01 2020-03-06",
+        "p visit 2020-03-02T23:00-05:00 2020-03-03T09:00-05:00",
+        "p lab 2020-03-02T20:00-05:00");
+    String spans = "(('stay' CLIPPED FROM '2020-03-03') OR 'visit')";
+    assertMembers("'lab' AND DURING " + spans);
+    assertThat(answer("'lab' AND DURING (" + spans + " CLIPPED TO '2030-01-01')"))
+        .as("the hours before the visit")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug("the last morning")
+  void aClipThatCutsNothingKeepsTheHoursAfterADateAlone() {
+    given("p stay 2020-03-01T12:00Z 2020-03-05T12:00Z", "p dx 2020-03-05");
+    String form = "'dx' AND DURING %s FROM 0 HOURS BEFORE TO 5 HOURS AFTER IT";
+    assertMembers(form.formatted("'stay'"), "p");
+    assertThat(answer(form.formatted("(('stay' CLIPPED TO '2020-03-05') JOINED WITHIN 1 DAY)")))
+        .as("the last morning")
+        .containsKey("p");
+  }
+
+  @Test
   void aClipKeepsAnEntryWhoseExitIsOnAnotherZonesEveningBefore() {
     given("p dx 2020-03-04T00:00-05:00", "p stop 2020-03-03T22:00-08:00");
     assertMembers(

@@ -13,15 +13,19 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.merge.Member;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.PreparedPlan;
 import org.halvern.model.Cancellation;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +91,45 @@ class NestingTest {
               + " AND 'a' IN THE SAME SPAN OF %s LASTING UNTIL ITS END)".formatted(spans);
     }
     assertCount("'a' AND DURING " + spans, "a", 1);
+  }
+
+  private static String clippedToYears(int years) {
+    return IntStream.range(1970, 1970 + years)
+        .mapToObj(year -> "('a' CLIPPED FROM '%d-01-01' TO '%d-01-07')".formatted(year, year))
+        .collect(Collectors.joining(" OR ", "(", ")"));
+  }
+
+  /** Each search of dated rows asks whether it was cancelled, which counts work without a clock. */
+  private static long workOf(String text) {
+    ParsedQuery query = ParsedQuery.parse(text.replace('\'', '"'));
+    PreparedPlan plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
+    Details dateAlone = Details.NONE.withDating(0, true, 0);
+    Event event = new Event("e", 1, false, "p", "a", 0, Double.NaN, "", dateAlone);
+    MemoryNetwork network = new MemoryNetwork(List.of(new SiteEvent("only", event)));
+    AtomicLong checks = new AtomicLong();
+    Cancellation.run(
+        () -> checks.incrementAndGet() < 0,
+        () -> assertThat(network.run(plan, Set.of()).count()).isEqualTo(1));
+    return checks.get();
+  }
+
+  @Test
+  @KnownBug("the work for four times the clips")
+  void theWorkOfSameSpanGrowsInStepWithItsClips() {
+    String head = "'a' AND 'a' IN THE SAME SPAN OF ";
+    assertThat(workOf(head + clippedToYears(120)))
+        .as("the work for four times the clips")
+        .isLessThan(6 * workOf(head + clippedToYears(30)));
+  }
+
+  @Test
+  @KnownBug("too many ways to match")
+  void wrappersAroundManyClipsStayWithinThePlansLimit() {
+    String spans = clippedToYears(250);
+    for (int level = 0; level < 55; level++) {
+      spans = "(%s JOINED WITHIN %d HOURS CLIPPED TO '2300-01-01')".formatted(spans, level);
+    }
+    assertThat(workOf("'a' AND DURING " + spans)).isPositive();
   }
 
   @Test

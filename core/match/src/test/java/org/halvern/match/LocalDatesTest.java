@@ -592,7 +592,6 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the visit's evening")
   void aDateAloneSharesASpanWithTheEveningOfAnUnclippedPart() {
     given(
         "p stay 2020-03-01 2020-03-06",
@@ -619,7 +618,6 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the last morning")
   void aClipThatCutsNothingKeepsTheHoursAfterADateAlone() {
     given("p stay 2020-03-01T12:00Z 2020-03-05T12:00Z", "p dx 2020-03-05");
     String form = "'dx' AND DURING %s FROM 0 HOURS BEFORE TO 5 HOURS AFTER IT";

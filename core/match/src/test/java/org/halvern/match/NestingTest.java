@@ -114,7 +114,6 @@ class NestingTest {
   }
 
   @Test
-  @KnownBug("the work for four times the clips")
   void theWorkOfSameSpanGrowsInStepWithItsClips() {
     String head = "'a' AND 'a' IN THE SAME SPAN OF ";
     assertThat(workOf(head + clippedToYears(120)))

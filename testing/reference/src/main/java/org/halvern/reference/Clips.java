@@ -49,7 +49,7 @@ final class Clips {
 
   private static boolean isOnDates(ClippedPart part, Moment moment, boolean last) {
     long bound = part.bound(last);
-    return Math.abs(bound) >= FOREVER || (last ? moment.clock() <= bound : moment.local() >= bound);
+    return Math.abs(bound) >= FOREVER || (last ? moment.local() <= bound : moment.local() >= bound);
   }
 
   /** Whether the part lies around the moment, and the whole span goes no further on that side. */

@@ -115,7 +115,7 @@ final class ClipLowering {
     if (Math.abs(part.bound(last)) >= FOREVER) {
       return ops.all(List.of());
     }
-    int local = ops.add(new Op.Local(time, last));
+    int local = ops.add(new Op.Local(time, false));
     int bound = ops.fixed(part.bound(last));
     return last ? ops.inOrder(local, bound) : ops.inOrder(bound, local);
   }

@@ -1,0 +1,7 @@
+# A delta's `--decimal` turns a text that its own export had settled
+
+- **Found by** a model testing the fixes to loading.
+- **How it shows.** An export has `250,000` beside a cell `1.5`. A delta with `<0,5` and `--decimal comma` makes it 250, with a remark. On rows that 0.4.0 kept there is no remark.
+- **Cause.** `TextMarks.doubtsEarlier` heeds the later text before it asks whether other numbers bore the reading out.
+- **State.** Open. No fix has been tried. An option could leave such a reading alone.
+- **Test.** The case `delta-turns-borne-out-text`, marked as expected to fail.

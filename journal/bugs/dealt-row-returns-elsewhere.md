@@ -3,5 +3,6 @@
 - **Found by** a model testing the fixes to loading.
 - **How it shows.** After `unload --deal`, one site loads the data as its own. A retraction from an older export gets 200 at another site, and the row stays.
 - **Cause.** `UnloadedRows` knows only of its own site's loads.
-- **State.** Open. No fix has been tried. It could refuse every correction of an unloaded share.
-- **Test.** `DealtCorrectionsTest.aRetractionIsRefusedOnceAnotherSiteHasLoadedItsRow`, marked as expected to fail.
+- **Fix.** A site refuses corrections of unloaded rows while it has an unloaded share of a deal.
+- **Cost.** Such a correction must wait for the reload, and come from a new export.
+- **Test.** `DealtCorrectionsTest.aRetractionIsRefusedOnceAnotherSiteHasLoadedItsRow`.

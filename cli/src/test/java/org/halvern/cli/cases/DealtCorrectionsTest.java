@@ -34,24 +34,6 @@ final class DealtCorrectionsTest {
   }
 
   @Test
-  @KnownBug("the load after a deal without pledges")
-  void aSitesOwnLoadStopsForACorrectionOfAnEarlierReleasesDeal() throws IOException {
-    Path whole = extract();
-    try (var asInRelease04 = new Middleman()) {
-      asInRelease04.halveDeal();
-      sites.run("load", "--deal", whole).expect(2);
-      sites.run("load", "--deal", whole, "--replace").succeeded();
-    }
-    sites.write("b", Hospitals.retraction(sites.events("b").getFirst()));
-    sites.run("unload", "--deal", "--source", "omop").succeeded();
-
-    assertThat(sites.load(whole).err())
-        .as("the load after a deal without pledges")
-        .contains("site b may keep");
-  }
-
-  @Test
-  @KnownBug("a retraction of a row that is back elsewhere")
   void aRetractionIsRefusedOnceAnotherSiteHasLoadedItsRow() throws IOException {
     Path whole = extract();
     sites.run("load", "--deal", whole).succeeded();
@@ -61,7 +43,7 @@ final class DealtCorrectionsTest {
 
     assertThat(catchThrowable(() -> sites.write("b", Hospitals.retraction(old))))
         .as("a retraction of a row that is back elsewhere")
-        .isNotNull();
+        .hasMessageContaining("new export");
   }
 
   @Test

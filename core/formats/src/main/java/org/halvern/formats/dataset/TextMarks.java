@@ -181,6 +181,7 @@ public final class TextMarks {
     DecimalMark before = settledIn(earlier);
     if (stated != null) {
       shown.add(stated);
+      keepBorneOutReading(stated);
     }
     boolean doubtsOwn = weighOwn();
     boolean doubtsEarlier = wereInDoubt || doubtsEarlier();
@@ -203,6 +204,16 @@ public final class TextMarks {
     presumed.addAll(earlierMarks(PRESUMED));
     hasTwoReadings |= earlier.containsKey(TWO_READINGS);
     hasCommaOrList |= earlier.containsKey(COMMA_OR_LIST);
+  }
+
+  /** An option does not speak of earlier texts whose reading their own numbers bore out. */
+  private void keepBorneOutReading(DecimalMark stated) {
+    Set<DecimalMark> former = earlierMarks(PRESUMED);
+    if (earlierMarks(SEEN).isEmpty()
+        && !former.contains(stated)
+        && earlierMarks(SHOWN).equals(former)) {
+      seen.addAll(former);
+    }
   }
 
   /** Settles what the texts show. Returns whether those of this load are left in doubt. */

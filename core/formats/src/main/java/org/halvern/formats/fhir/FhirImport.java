@@ -134,8 +134,11 @@ public final class FhirImport {
       stage();
       hasHistory = kept.layOver(server);
     }
-    learn();
     settleTextMark();
+    if (!kept.isFirst()) {
+      kept.findTouched();
+    }
+    learn();
     kept.requireOneServer(patients);
     convert(hasHistory);
     if (kept.isFirst()) {

@@ -21,7 +21,6 @@ import org.halvern.formats.kept.StagedRow;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.StandIn;
 import org.halvern.model.Refusal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A source's resources of earlier loads, as one load changes them and reads them again. With the
@@ -63,8 +62,8 @@ final class KeptResources implements AutoCloseable {
   private int batchBytes;
   private Map<String, String> untoldMerges = Map.of();
 
-  /** Null for all. */
-  private @Nullable Set<String> owners = Set.of();
+  private Set<String> touched = Set.of();
+  private boolean isMoreThanExport;
 
   /**
    * @param types those that the export has, even if with no resources
@@ -189,7 +188,7 @@ final class KeptResources implements AutoCloseable {
   }
 
   /**
-   * Ends a later load's staging, and finds whom it touches.
+   * Ends a later load's staging.
    *
    * @return whether the source now has any resource of a patient's history
    */
@@ -219,22 +218,31 @@ final class KeptResources implements AutoCloseable {
                       + " or give --yes to take the patients that are named under the former for another server's")
                   .formatted(formerServer, server));
     }
-    if (!store.sendsAll()) {
-      if (!notes.containsKey(MERGES_KNOWN)) {
-        // Until release 0.5, sites kept no merges.
-        ErasedResources.marked(store, Ties.LINKS).forEach(reach::meet);
-      }
-      owners = reach.owners();
-      for (String owner : owners) {
-        if (Ties.isPatient(owner)) {
-          intake.list(owner);
-        }
-      }
-    } else if (addsToEarlier || overlay.hasOutdated()) {
-      owners = null;
-    }
+    isMoreThanExport = addsToEarlier || overlay.hasOutdated();
     note(server, history, history > 0);
     return history > 0;
+  }
+
+  /** Comes once it is settled whether a later load sends all patients. */
+  void findTouched() throws IOException {
+    if (store.sendsAll()) {
+      return;
+    }
+    if (!notes.containsKey(MERGES_KNOWN)) {
+      // Until release 0.5, sites kept no merges.
+      ErasedResources.marked(store, Ties.LINKS).forEach(reach::meet);
+    }
+    touched = reach.owners();
+    for (String owner : touched) {
+      if (Ties.isPatient(owner)) {
+        intake.list(owner);
+      }
+    }
+  }
+
+  /** A site removes whomever a load of all patients lacks, so that load must read them all. */
+  private boolean readsAll() {
+    return store.sendsAll() && isMoreThanExport;
   }
 
   /**
@@ -265,14 +273,12 @@ final class KeptResources implements AutoCloseable {
 
   /** Whether the load may read any kept resource. */
   boolean hasAny() {
-    return owners == null || !owners.isEmpty();
+    return readsAll() || !touched.isEmpty();
   }
 
   /** The records whose merges the load may have undone, and the erased ones that it reads. */
   Set<String> mayHaveOtherMerges() {
-    return Sets.union(
-        overlay.subjects().formerlyMerged(),
-        owners == null ? Set.of() : Sets.filter(owners, StandIn::isOne));
+    return Sets.union(overlay.subjects().formerlyMerged(), Sets.filter(touched, StandIn::isOne));
   }
 
   /** See {@link UntoldMerges}. */
@@ -318,10 +324,10 @@ final class KeptResources implements AutoCloseable {
             }
           }
         };
-    if (owners == null) {
+    if (readsAll()) {
       store.forEachOwner(reading);
-    } else if (!owners.isEmpty()) {
-      store.forEachOwner(owners, reading);
+    } else if (!touched.isEmpty()) {
+      store.forEachOwner(touched, reading);
     }
   }
 

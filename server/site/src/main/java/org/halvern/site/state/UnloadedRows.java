@@ -26,7 +26,7 @@ public final class UnloadedRows {
   /** The newest first. */
   private final List<Long> stamps;
 
-  private final boolean hasLoadedSince;
+  private final boolean mayHaveReturned;
 
   /**
    * @param isKept whether the site has all rows that were removed at a stamp
@@ -44,13 +44,19 @@ public final class UnloadedRows {
           }
         });
     stamps = List.copyOf(all);
-    hasLoadedSince =
+    // The rows of a deal may return at any site, which this one cannot see.
+    boolean wereDealt =
+        lastUnloads.keySet().stream()
+            .map(name -> sources.getOrDefault(name, Source.getDefaultInstance()))
+            .anyMatch(source -> source.getIsShare() && !Sources.holdsRows(source));
+    boolean hasLoadedSince =
         !stamps.isEmpty()
             && sources.entrySet().stream()
                 .filter(source -> !SourceNames.isOfUnnamedFile(source.getKey()))
                 .map(Map.Entry::getValue)
                 .anyMatch(
                     source -> Sources.holdsRows(source) && source.getGeneration() > all.first());
+    mayHaveReturned = wereDealt || hasLoadedSince;
   }
 
   /** Their stamps, by the sources' names. */
@@ -86,7 +92,7 @@ public final class UnloadedRows {
       return finder.find(UnloadedId.rowIdOf(sent.id())).map(_ -> askForNewExport(sent));
     } else if (originalOf(finder, sent.id()).isEmpty()) {
       return Optional.empty(); // It was no extract's row, so its revisions may come in any order.
-    } else if (hasLoadedSince || finder.findRemovedAt(stamps.getFirst(), sent.id()).isEmpty()) {
+    } else if (mayHaveReturned || finder.findRemovedAt(stamps.getFirst(), sent.id()).isEmpty()) {
       return Optional.of(askForNewExport(sent));
     }
     return FormerValues.objectionTo(sent, row.get().event(), id -> find(finder, id).isPresent());

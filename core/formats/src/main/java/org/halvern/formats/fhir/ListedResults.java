@@ -53,7 +53,7 @@ record ListedResults(JsonIndex index) {
     }
   }
 
-  /** When the last of them began, also through panels that have no time. Null if none says. */
+  /** When the last of them began, also through panels that have no time. Null if unknown. */
   @Nullable When lastOf(JsonNode resource, Notation notation) {
     Queue<JsonNode> unread = new ArrayDeque<>();
     resource.path(References.listOfResults(Elements.type(resource))).forEach(unread::add);
@@ -64,6 +64,9 @@ record ListedResults(JsonIndex index) {
       JsonNode result = met.add(listed) ? follow(listed, resource) : MissingNode.getInstance();
       When time = Elements.start(timeOf(result), notation);
       if (timeOf(result).isMissingNode()) {
+        if (!result.isMissingNode() && result.path(MEMBERS).isEmpty()) {
+          return null; // It is of the report's issue, and the dated ones may be earlier tests.
+        }
         result.path(MEMBERS).forEach(unread::add);
       } else if (time != null
           && !time.isPartial()

@@ -28,7 +28,7 @@ Each ran once, by `testing/checker/check run --pace 0.5`, one at a time on 32 sh
 | 9102 | `--sites 3 --faults 8 --acts --withdrawals` | e1f5c62c | 1.2 | Passed |
 | 9202 | `--sites 3 --faults 6 --withdrawals --acts` | 3ba7d9aa, with the turn for a bare erasure | 3.3 or more | **Failed** seven rules, since [`accept-loss` named no lost version](bugs/accept-loss-names-no-version.md). With that number added, the record passes, so the missing bound did not return. |
 | 9301 | `--sites 3 --faults 0 --withdrawals 6 --late-acts --lost-during restore retirement` | e1f5c62c | 1.7 | **Failed** `snapshots-ordered`, at the forgotten retirement above. The same record passes the mended rule. |
-| 9302 | As 9301 | As 9202 | 3.1 or more | **Failed** `audited` alone. The numbers of an emptied ledger jumped at `ledger-forgot`, with no `ledger-restarted`. None was repeated. It is [mended](bugs/audit-jump-of-an-emptied-ledger.md). |
+| 9302 | As 9301 | As 9202 | 3.1 or more | **Failed** `audited` alone. The numbers of an emptied ledger jumped at `ledger-forgot`, with no `ledger-restarted`. None was repeated. It is [mended](bugs/audit-jump-of-an-emptied-ledger.md), and the seed then passed once, unchanged, on 6be3526d. |
 | 9306 | `--sites 2 --faults 18 --kinds pause partition full-disk --withdrawals 6 --late-acts` | d461a2db, with the rule on ballots that we took out | 0.4 | Passed |
 
 9101 and 9102 [had failed](ten-new-seeds.md) at 4.9 to 5.7 threads a core. These runs say nothing about so starved a machine.

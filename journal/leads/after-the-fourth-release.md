@@ -8,6 +8,7 @@ Models that had not written the code left these. None has a test. Those marked *
 - *Seen:* an Encounter that was reclassed from `IMP` to `OBSENC` is still a stay.
 - `--instead-of` seems to drop the old source's traces of superseded ids. No test names the stop for a resource that "may have gained" an event.
 - Pruning over a million traces of removed ids is untested.
+- A Databricks table with a plain and a gzipped copy of one part was not tried, nor dealt joins across the upgrade.
 - *Seen:* a whole `--replace` that lacks a type which 0.4.0 kept asks for a whole `--replace`, and does not name the type. An emergency visit with only a tag corrected kept its midnight start through the reload.
 - An event file's derived ids can miss once their unload has expired.
 
@@ -17,6 +18,7 @@ Models that had not written the code left these. None has a test. Those marked *
 - A dealt load checks a change of `--ids` against the withdrawals only at its first site.
 - The checker fails an act that a concurrent one rightly overtook, with 409. With `--withdrawals` it compares noise only while it is sure who is hidden.
 - *Seen:* for half a second after a rebuild on empty disks, a returning site's complete answers listed withdrawn patients' linked names. After an unload, its expiry and a reload with local ids, withdrawing the former name hid nobody.
+- Beside an erasure, a live deal's fast sites seem to get their shares twice. A ledger's rebuild after a restore may forget partings.
 - Not tried: an erasure during a restore or a rebuild, or beside waiting parts; over 16,384 merges.
 
 ## The ledger and disks

@@ -55,6 +55,9 @@ record ListedResults(JsonIndex index) {
 
   /** When the last of them began, also through panels that have no time. Null if unknown. */
   @Nullable When lastOf(JsonNode resource, Notation notation) {
+    if (resource.propertyStream().anyMatch(field -> field.getKey().startsWith("value"))) {
+      return null; // It is a test of its own, which may be later than all that it lists.
+    }
     Queue<JsonNode> unread = new ArrayDeque<>();
     resource.path(References.listOfResults(Elements.type(resource))).forEach(unread::add);
     Set<FhirReference> met = new HashSet<>();

@@ -40,6 +40,27 @@ final class ReloadFindsTest {
   }
 
   @Test
+  @KnownBug("the retracted visit")
+  void aRetractedVisitStaysOutWhenItsKindChanges() throws IOException {
+    String table =
+        """
+        visit_occurrence_id,person_id,visit_concept_id,visit_start_date,visit_end_date
+        1,p,%d,2023-01-05,2023-01-08
+        2,q,9201,2023-02-05,2023-02-08
+        """;
+    sites.load(visits(table, 9201)).succeeded();
+    for (Event event : sites.events()) {
+      if (event.patient().equals("p")) {
+        sites.write("a", retraction(event));
+      }
+    }
+
+    var _ = sites.load(visits(table, 9203), "--replace");
+
+    assertThat(sites.with("ADT:emergency")).as("the retracted visit").isEmpty();
+  }
+
+  @Test
   void aRetractionReachesARowInANewSourcesSecondLoad() throws IOException {
     Event old = loadAndUnload("1,p,41");
     sites.load(sites.omop("5,q,1"), "--source=new").succeeded();
@@ -109,6 +130,14 @@ final class ReloadFindsTest {
           .as("the patients of a complete answer")
           .isIn(0L, 30L);
     }
+  }
+
+  private Path visits(String table, int kind) throws IOException {
+    return sites.folder(
+        "concept.csv",
+        "concept_id,vocabulary_id,concept_code\n9201,Visit,IP\n9203,Visit,ER\n",
+        "visit_occurrence.csv",
+        table.formatted(kind));
   }
 
   private Event loadAndUnload(String row) throws IOException {

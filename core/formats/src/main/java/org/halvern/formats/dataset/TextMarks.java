@@ -209,7 +209,8 @@ public final class TextMarks {
   /** An option does not speak of earlier texts whose reading their own numbers bore out. */
   private void keepBorneOutReading(DecimalMark stated) {
     Set<DecimalMark> former = earlierMarks(PRESUMED);
-    if (earlierMarks(SEEN).isEmpty()
+    if (seen.contains(stated)
+        && earlierMarks(SEEN).isEmpty()
         && !former.contains(stated)
         && earlierMarks(SHOWN).equals(former)) {
       seen.addAll(former);

@@ -31,7 +31,7 @@
 
   <properties>
     <!-- Halvern's version. UsageTest holds the Python and R packages to it. -->
-    <revision>0.6.0</revision>
+    <revision>0.7.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <antlr.version>4.13.2</antlr.version>

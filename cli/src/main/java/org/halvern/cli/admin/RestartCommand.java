@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     description = {
       "Restarts this machine's nodes in turn, while queries and writes go on.",
       "A node is stopped only while all that can stand in for it are serving. Nodes come back on"
-          + " the release that runs this command, so it also upgrades from 0.5.0: sites go first, then gateways, and then the ledger."
+          + " the release that runs this command, so it also upgrades from 0.6.0: sites go first, then gateways, and then the ledger."
     })
 public final class RestartCommand extends HalvernCommand {
   /** A node can serve the earlier release's nodes of the roles after its own. */

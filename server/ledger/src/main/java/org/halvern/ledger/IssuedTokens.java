@@ -197,14 +197,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
 
   /** Other nodes may go by their earlier copies for one more {@link #LEASE}. */
   public void signOut(SignOut signOut) {
-    try {
-      var _ = ledger.callOnce(Command.newBuilder().setSignOut(signOut));
-    } catch (Refusal refusal) {
-      // So a ledger of release 0.5.0 refuses a command that it does not know.
-      throw refusal.kind() == Refusal.Kind.FORBIDDEN
-          ? new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger keeps sign-outs once it is upgraded")
-          : refusal;
-    }
+    var _ = ledger.callOnce(Command.newBuilder().setSignOut(signOut));
   }
 
   /** By the last copy, however old. */

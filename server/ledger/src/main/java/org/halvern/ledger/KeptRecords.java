@@ -14,7 +14,6 @@ import org.halvern.ledger.wire.RecordContent;
 import org.halvern.ledger.wire.RecordLabel;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.WholeRecord;
-import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -23,9 +22,6 @@ import org.halvern.node.auth.Principal;
 public final class KeptRecords {
   /** Of one record's content. */
   public static final int MAX_BYTES = 4 << 20;
-
-  public static final String NEEDS_UPGRADE =
-      "the ledger keeps records once all of its nodes are upgraded";
 
   private static final Duration LIFE = Duration.ofDays(730);
   private static final int ID_BYTES = 16;
@@ -129,15 +125,6 @@ public final class KeptRecords {
   }
 
   private Result call(Command.Builder command) {
-    Result result;
-    try {
-      result = ledger.send(command.build(), Ledger.TIMEOUT);
-    } catch (Refusal refusal) {
-      // Release 0.5.0 forbids a command that it does not know, before it logs anything.
-      throw refusal.code() == ErrorCode.FORBIDDEN
-          ? new Refusal(Refusal.Kind.CONFLICT, NEEDS_UPGRADE)
-          : refusal;
-    }
-    return Messages.accepted(result);
+    return Messages.accepted(ledger.send(command.build(), Ledger.TIMEOUT));
   }
 }

@@ -69,7 +69,7 @@ class FormatSwitchTest {
         reply ->
             reply.hasStanding() && nodes.contains(reply.getStanding().getNode())
                 ? reply.toBuilder()
-                    .setStanding(reply.getStanding().toBuilder().setRelease("0.5.0"))
+                    .setStanding(reply.getStanding().toBuilder().setRelease("0.6.0"))
                     .build()
                 : reply;
   }

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Halvern
-  version: "0.6.0"
+  version: "0.7.0"
   description: |
     Exact temporal patient cohorts over histories scattered across hospitals.
     An operation's tags name the kinds of node that serve it; `halvern status --json` lists their URLs.

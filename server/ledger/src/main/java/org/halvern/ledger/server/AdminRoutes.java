@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
@@ -44,15 +43,8 @@ final class AdminRoutes {
   private final LedgerAdmin admin;
   private final WitnessQuorum witnesses;
   private final Duration retention;
-  private final BooleanSupplier hasSwitched;
 
-  AdminRoutes(
-      NodeContext node,
-      LedgerAdmin admin,
-      WitnessQuorum witnesses,
-      Duration retention,
-      BooleanSupplier hasSwitched) {
-    this.hasSwitched = hasSwitched;
+  AdminRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses, Duration retention) {
     this.witnesses = witnesses;
     this.node = node;
     this.admin = admin;
@@ -211,7 +203,6 @@ final class AdminRoutes {
     }
     AcceptLoss.Builder loss = LedgerAdmin.lossOf(lostVersion, left.get());
     if (Recoveries.isDue(lost, left.get(), ledger)) {
-      requireSwitched();
       loss.setRecoverySteps(Recoveries.begunFrom(left.get().getRecoverySteps()));
     }
     try {
@@ -236,17 +227,9 @@ final class AdminRoutes {
 
   private void finishRecovery(Context request, Principal who) throws InterruptedException {
     String site = request.pathParam("site");
-    requireSwitched();
     admin.under(RequestKey.of(request).needingTurn()).finishRecovery(who.name(), site);
     Standing now = standingOnce(site, standing -> !standing.getLinking());
     Json.send(request, 200, describe(now).put("linking", now.getLinking()));
-  }
-
-  private void requireSwitched() {
-    if (!hasSwitched.getAsBoolean()) {
-      throw new Refusal(
-          Refusal.Kind.CONFLICT, "this needs every ledger node to have started on this release");
-    }
   }
 
   /** The site's standing as soon as it passes the test, or as it is after some seconds. */

@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import org.halvern.ledger.KeptRecords;
 import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Command;
@@ -120,11 +119,6 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       throws InterruptedException, ExecutionException {
     if (LedgerState.readsImmutable(command)) {
       return Reply.newBuilder().setResult(read(() -> machine.read(command)));
-    } else if (command.hasSignOut() && !replica.hasSwitched()) {
-      throw new Refusal(
-          Refusal.Kind.UNAVAILABLE, "it keeps sign-outs once all of its nodes are upgraded");
-    } else if (logsRecord(command) && !replica.hasSwitched()) {
-      return refusing(ErrorCode.CONFLICT, KeptRecords.NEEDS_UPGRADE);
     } else if (command.hasSaveDefinition()) {
       return saveDefinition(command, queue, call);
     } else if (command.hasReport()
@@ -133,11 +127,6 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       return awaitingSites("site " + command.getSite() + " joins");
     }
     return commit(facts.withTurnChecked(command), queue, call);
-  }
-
-  /** Release 0.5.0 could not apply these. */
-  private static boolean logsRecord(Command command) {
-    return command.hasPrepareRecord() || command.hasKeepRecord() || command.hasDropRecord();
   }
 
   private Reply.Builder saveDefinition(Command command, CommandQueue queue, RpcCall call)

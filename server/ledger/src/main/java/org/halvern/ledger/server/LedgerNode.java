@@ -76,8 +76,7 @@ public final class LedgerNode {
     node.rpcServer().handleBlocking(LedgerMethods.CALL, calls);
     node.rpcServer().handleBlocking(LedgerMethods.READ_PAGES, calls::readPages);
 
-    new AdminRoutes(node, client.admin(), witnesses, timing.retention(), replica::hasSwitched)
-        .addTo(node.http());
+    new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     Runnable catchUp =
         () -> {
           var _ = client.admin().withdrawals();

@@ -218,7 +218,7 @@ final class Reviewer implements AutoCloseable {
    * leader is heard, each of their corrections may be one that a site in doubt has completed.
    */
   private Set<String> sitesWhoseLeaderIsUnheard(ClusterConfig cluster, Doubts doubts) {
-    if (doubts.getDoubtedFromCount() == 0 || !replica.hasSwitched()) {
+    if (doubts.getDoubtedFromCount() == 0) {
       return Set.of();
     }
     return cluster.sites().stream()

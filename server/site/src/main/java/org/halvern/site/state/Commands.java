@@ -17,9 +17,12 @@ import org.halvern.site.proto.Verdicts;
 /** The bytes of log entries and of their results. */
 public final class Commands {
   /** The version of both the entries and the checkpoint file. */
-  static final int FORMAT = 7;
+  static final int FORMAT = 8;
 
-  /** That of release 0.5.0, which a group logs until it has switched. */
+  /** That of release 0.6.0, which a group logs until it has switched. */
+  static final int SEVENTH_FORMAT = 7;
+
+  /** That of release 0.5.0. */
   static final int SIXTH_FORMAT = 6;
 
   /** That of release 0.4.0. */
@@ -49,7 +52,7 @@ public final class Commands {
   }
 
   private static Command inFormatOf(Replica proposer, Command.Builder command) {
-    return command.setFormat(proposer.hasSwitched() ? FORMAT : SIXTH_FORMAT).build();
+    return command.setFormat(proposer.hasSwitched() ? FORMAT : SEVENTH_FORMAT).build();
   }
 
   /** One verdict for each write, part or load of the entry. */

@@ -289,12 +289,6 @@ public final class BulkLoader {
       LoadRequest request, SourceChange asked, Difference.Events events, Extent extent)
       throws IOException {
     requireKnown(request.order().insteadOf());
-    boolean hasSwitched = log.replica().hasSwitched();
-    if (request.isDealt() && !hasSwitched) {
-      throw new Refusal(
-          Refusal.Kind.UNAVAILABLE,
-          "a site takes part in a dealt load only once all of its replicas are upgraded");
-    }
     LoadedMerges merges = mergeKeeper.of(request);
     ChangedIds ids = mergeKeeper.idsOf(request);
 
@@ -310,8 +304,8 @@ public final class BulkLoader {
                           ? request.source().getLosses()
                           : losses())
                   .setJudgesFields(true)
-                  .setJudgesPatients(hasSwitched)
-                  .setConfirmed(hasSwitched && request.order().confirmed())
+                  .setJudgesPatients(true)
+                  .setConfirmed(request.order().confirmed())
                   .setGeneration(asked.getGeneration())
                   .setComparedAt(appliedPosition());
           try (LoadProgress.Steps steps = progress.begin(asked.getId());
@@ -344,10 +338,8 @@ public final class BulkLoader {
             }
             change.setCounts(countsOf(expected, difference.addedCount()));
             difference.describeIn(change);
-            if (hasSwitched) {
-              change.setLostIds(difference.lostIds());
-              change.setDropsEarlierRows(difference.dropsEarlierRows());
-            }
+            change.setLostIds(difference.lostIds());
+            change.setDropsEarlierRows(difference.dropsEarlierRows());
             merges.describeIn(change);
             ids.describeIn(change);
             Runnable onceStaged = () -> mergeKeeper.announce(change.build(), merges, ids);
@@ -458,9 +450,7 @@ public final class BulkLoader {
               withHolders.setForgetsIds(
                   !keepsAll || state.contents().sources().get(name).getForgotIds());
             }
-            if (log.replica().hasSwitched()) {
-              withHolders.setLostIds(ids.lost(keepsAll));
-            }
+            withHolders.setLostIds(ids.lost(keepsAll));
             staying.finish();
           }
           handOver.describeIn(withHolders);
@@ -484,9 +474,6 @@ public final class BulkLoader {
     if (Sources.hasUnkeptRows(state.contents().sources().get(name))) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT, "load the source's whole extract with --replace first");
-    } else if (!log.replica().hasSwitched()) {
-      throw new Refusal(
-          Refusal.Kind.UNAVAILABLE, "the site takes this once all of its replicas are upgraded");
     }
     SourceChange change =
         SourceChange.newBuilder().setFinishesReload(name).setComparedAt(appliedPosition()).build();

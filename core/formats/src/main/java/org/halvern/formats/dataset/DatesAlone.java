@@ -27,6 +27,10 @@ public final class DatesAlone {
   /** What happened on one local date. */
   private static final class Day {
     final List<Happening> alone = new ArrayList<>(0);
+
+    /** East of UTC, the timed events that lie at 00:00 UTC, where a date alone does. */
+    final List<Happening> atZero = new ArrayList<>(0);
+
     long firstTimed = NEVER;
     long lastTimed = -NEVER;
 
@@ -87,6 +91,9 @@ public final class DatesAlone {
       return;
     }
     long time = happening.start.time();
+    if (time == happening.start.date() && happening.start.ahead() > 0) {
+      day.atZero.add(happening);
+    }
     day.firstTimed = min(day.firstTimed, time);
     day.lastTimed = max(day.lastTimed, time);
     if (!happening.entry.visit.isEmpty()) {
@@ -110,11 +117,12 @@ public final class DatesAlone {
         move(happening, min(ceiling, admission(happening, day, floor)), day);
       }
     }
+    long lead = repeatsAtZero(day) ? 1 : 0;
     for (Happening happening : day.alone) {
       if (happening.comesLast) {
         continue;
       }
-      long time = max(happening.start.time(), floor);
+      long time = max(happening.start.time() - lead, floor);
       long wanted =
           switch (happening.fact.role) {
             case ADMISSION -> happening.start.time();
@@ -133,6 +141,21 @@ public final class DatesAlone {
       }
     }
     return day.last;
+  }
+
+  /**
+   * In Berlin, a chart's midnight reading would lie at the instant of that of 01:00, and so not be
+   * followed by it. The day's dates alone then all come a second earlier.
+   */
+  private static boolean repeatsAtZero(Day day) {
+    for (Happening timed : day.atZero) {
+      for (Fact.Code code : timed.fact.codes) {
+        if (day.alone.stream().anyMatch(alone -> alone.fact.has(code.text()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

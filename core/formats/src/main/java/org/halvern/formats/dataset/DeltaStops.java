@@ -11,11 +11,13 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.halvern.formats.EventTimes;
 import org.halvern.formats.kept.StagedRow;
 import org.halvern.formats.source.Declared;
+import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
-/** Why a load without {@code --replace} cannot join a source's kept rows. Thread-safe. */
+/** Why a load cannot join a source's kept rows. Thread-safe. */
 final class DeltaStops {
   private static final int MOST_NAMED = 10;
 
@@ -34,6 +36,7 @@ final class DeltaStops {
   private final Map<Kind, Rows> stops =
       new TreeMap<>(Comparator.comparing(Kind::table).thenComparing(Kind::what));
   private final Map<String, Long> lacking = new TreeMap<>();
+  private final NavigableSet<String> passingIds = new TreeSet<>();
 
   void changedRow(StagedRow row) {
     note(row, "a row with the key and patient of an earlier load's, and other content");
@@ -49,6 +52,13 @@ final class DeltaStops {
 
   void movedRow(String table, Place place) {
     note(table, place, "a row with the key and content of an earlier load's, and another patient");
+  }
+
+  synchronized void correctedIdPasses(Event row) {
+    passingIds.add(row.code() + " on " + EventTimes.formatDate(row.localDate()));
+    if (passingIds.size() > MOST_NAMED) {
+      passingIds.removeLast();
+    }
   }
 
   synchronized void lacks(Map<String, Long> eventsByTable) {
@@ -71,6 +81,13 @@ final class DeltaStops {
                   lacking.entrySet().stream()
                       .map(n -> String.format(Locale.ROOT, "%,d in %s", n.getValue(), n.getKey()))
                       .collect(Collectors.joining(", "))));
+    }
+    if (!passingIds.isEmpty()) {
+      declared.stop(
+          ("a corrected event's id would pass to another row, which differs only in how its time is"
+                  + " written (%s). With --yes, the correction stands for that row too, so write"
+                  + " that one with an id of your own")
+              .formatted(String.join("; ", passingIds)));
     }
     stops.forEach(
         (kind, rows) ->

@@ -71,7 +71,7 @@ public final class Entry {
   /** Null unless the row is a visit's. */
   VisitMap.@Nullable Classed classed;
 
-  PaddedDates.Midnights midnights = PaddedDates.Midnights.NONE;
+  boolean mayBePadded;
 
   /** Where the row was read, for the report. */
   int file;
@@ -205,9 +205,9 @@ public final class Entry {
     return this;
   }
 
-  /** Says which of its times may be dates that were padded with 00:00:00. */
-  public void mayPad(PaddedDates.Midnights which) {
-    midnights = which;
+  /** Says that its times may be dates that were padded with 00:00:00. */
+  public void mayPad() {
+    mayBePadded = true;
   }
 
   /** What release 0.1 took for the table, row and patient, where that is not what is given here. */

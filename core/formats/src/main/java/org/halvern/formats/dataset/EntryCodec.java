@@ -30,7 +30,7 @@ final class EntryCodec {
   private static final StayRows.Edge[] EDGES = StayRows.Edge.values();
   private static final Bound.Kind[] BOUNDS = Bound.Kind.values();
   private static final RowPart.Kind[] PARTS = RowPart.Kind.values();
-  private static final PaddedDates.Midnights[] MIDNIGHTS = PaddedDates.Midnights.values();
+  private static final When.Clock[] CLOCKS = When.Clock.values();
   private static final int OPEN = 1;
   private static final int INTENSIVE_CARE = 2;
   private static final int HAS_VALUE = 4;
@@ -115,7 +115,7 @@ final class EntryCodec {
     out.writeStringNoTag(entry.rowKey);
     out.writeStringNoTag(entry.visit);
     out.writeSInt32NoTag(entry.site);
-    out.writeUInt32NoTag(entry.midnights.ordinal());
+    out.writeBoolNoTag(entry.mayBePadded);
     out.writeBoolNoTag(entry.classed != null);
     if (entry.classed != null) {
       writeWord(entry.classed.shown(), out);
@@ -150,7 +150,7 @@ final class EntryCodec {
     entry.patient = patient; // That of a previous reading may not be normalized.
     entry.visit = in.readString();
     entry.site = in.readSInt32();
-    entry.midnights = MIDNIGHTS[in.readUInt32()];
+    entry.mayBePadded = in.readBool();
     if (in.readBool()) {
       entry.classed = new VisitMap.Classed(readWord(in), in.readBool(), in.readBool());
     }
@@ -302,6 +302,7 @@ final class EntryCodec {
       out.writeSInt64NoTag(when.date() / SECONDS_PER_DAY);
       out.writeSInt64NoTag(when.time() - when.date());
       out.writeSInt32NoTag(when.ahead());
+      out.writeUInt32NoTag(when.clock().ordinal());
     }
   }
 
@@ -311,7 +312,12 @@ final class EntryCodec {
       return null;
     }
     long date = in.readSInt64() * SECONDS_PER_DAY;
-    return new When(date + in.readSInt64(), date, PRECISIONS[precision - 1], in.readSInt32());
+    return new When(
+        date + in.readSInt64(),
+        date,
+        PRECISIONS[precision - 1],
+        in.readSInt32(),
+        CLOCKS[in.readUInt32()]);
   }
 
   private static void writeTime(@Nullable Long time, CodedOutputStream out) throws IOException {

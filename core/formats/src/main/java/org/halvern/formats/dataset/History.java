@@ -68,6 +68,12 @@ public record History(
             || WholeVisits.hasParts(entries));
   }
 
+  /** Likewise for release 0.6. */
+  public static boolean mayHaveSettledOtherwiseIn06(List<Entry> entries) {
+    return entries.stream().anyMatch(entry -> entry.version == null)
+        && (SoundDates.mayDifferIn06(entries) || RowParts.mayDifferIn06(entries));
+  }
+
   private static boolean hasSeveral(List<Entry> entries, Predicate<Fact> kind) {
     int count = 0;
     for (Entry entry : entries) {
@@ -98,9 +104,14 @@ public record History(
     Map<String, Integer> visitSites = visitSites(entries);
     WholeVisits.join(entries, visitSites);
     var events = new IdentityHashMap<Entry, List<Event>>(entries.size());
+    var twins = new Twins(happenings);
     for (Happening happening : happenings) {
-      maker.make(happening, events.computeIfAbsent(happening.entry, _ -> new ArrayList<>(2)));
+      List<Event> ofRow = events.computeIfAbsent(happening.entry, _ -> new ArrayList<>(2));
+      int first = ofRow.size();
+      maker.make(happening, ofRow);
+      twins.note(happening, ofRow, first);
     }
+    twins.part();
 
     List<Outcome> outcomes = new ArrayList<>(entries.size());
     for (Entry entry : entries) {

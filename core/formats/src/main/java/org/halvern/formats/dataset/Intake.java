@@ -54,7 +54,7 @@ public final class Intake {
   private static final String READ_BY = "read by the rules of";
 
   /** Raise it with each release that reads some row otherwise. */
-  private static final String RULES = "0.6";
+  private static final String RULES = "0.7";
 
   private final EventMaker maker;
   private final Outlets outlets;
@@ -99,7 +99,12 @@ public final class Intake {
   }
 
   private static Release releaseNamed(@Nullable String rules) {
-    return rules == null ? Release.R0_4 : rules.equals(RULES) ? Release.CURRENT : Release.R0_5;
+    return switch (rules) {
+      case null -> Release.R0_4;
+      case RULES -> Release.CURRENT;
+      case "0.6" -> Release.R0_6;
+      default -> Release.R0_5;
+    };
   }
 
   /** Whose rules the kept rows were last read by. Unless today's, this load reads all again. */

@@ -1,7 +1,5 @@
 package org.halvern.formats.dataset;
 
-import static org.halvern.model.Times.SECONDS_PER_DAY;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the dates that a server has padded with 00:00:00, in a format that has true midnights too.
  * A midnight is a date alone where the patient's rows show that it cannot be the time.
  */
-public final class PaddedDates {
-  /** Which of a row's times may be padded dates. */
-  public enum Midnights {
-    NONE,
-    LOCAL,
-    /** For times that end in Z and were moved into a zone. */
-    LOCAL_OR_UTC
-  }
-
+final class PaddedDates {
   /** Stands for all visits, and for none. */
   private static final String ANY_VISIT = "";
 
@@ -46,7 +36,7 @@ public final class PaddedDates {
   }
 
   private static boolean hasMidnight(Entry entry) {
-    for (Fact fact : entry.midnights == Midnights.NONE ? List.<Fact>of() : entry.facts) {
+    for (Fact fact : entry.mayBePadded ? entry.facts : List.<Fact>of()) {
       if (dateIn(fact.start, entry) != null
           || dateIn(fact.end, entry) != null
           || (fact.start == null
@@ -59,14 +49,12 @@ public final class PaddedDates {
 
   /** The date that it stands for if it is padded; null if it cannot be. */
   private static @Nullable When dateIn(@Nullable When when, Entry entry) {
-    if (when == null || !when.isTimed() || entry.midnights == Midnights.NONE) {
+    if (when == null || !when.isTimed() || !entry.mayBePadded) {
       return null;
     } else if (when.time() + when.ahead() == when.date()) {
       return When.day(when.date());
     }
-    return entry.midnights == Midnights.LOCAL_OR_UTC && when.time() % SECONDS_PER_DAY == 0
-        ? When.day(when.time())
-        : null;
+    return when.clock() == When.Clock.MIDNIGHT_IN_UTC ? When.day(when.time()) : null;
   }
 
   private void learn(Entry entry, Fact fact) {

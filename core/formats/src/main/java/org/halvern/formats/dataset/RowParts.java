@@ -24,19 +24,26 @@ import org.halvern.formats.table.When;
 final class RowParts {
   private static final long YEAR = 366 * SECONDS_PER_DAY;
 
-  private record Mark(Fact fact, RowPart part, When when) {
-    boolean ends() {
-      return part.kind().ends();
+  /**
+   * @param time its place on its date
+   */
+  record Mark(Fact fact, RowPart part, When when, long time) {
+    /** A date alone holds its whole day. */
+    Mark(Fact fact, RowPart part, When when) {
+      this(
+          fact,
+          part,
+          when,
+          when.isTimed() ? when.time() : part.kind().ends() ? Long.MAX_VALUE : Long.MIN_VALUE);
     }
 
-    /** A date alone holds its whole day. */
-    long time() {
-      return when.isTimed() ? when.time() : ends() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    boolean ends() {
+      return part.kind().ends();
     }
   }
 
   /** The link and the code settle ties, so that the order of the rows does not matter. */
-  private static final Comparator<Mark> IN_TIME =
+  static final Comparator<Mark> IN_TIME =
       Comparator.<Mark>comparingLong(mark -> mark.when.date())
           .thenComparingLong(Mark::time)
           .thenComparing(Mark::ends)
@@ -48,29 +55,47 @@ final class RowParts {
 
   static void join(List<Entry> entries) {
     List<Mark> edges = new ArrayList<>(0);
-    List<Mark> standIns = new ArrayList<>(0);
-    for (Entry entry : entries) {
-      for (Fact fact : entry.facts) {
-        if (fact.part != null && fact.role != Role.SEX) {
-          Kind kind = fact.part.kind();
-          When when = fact.start == null ? When.NEVER : fact.start;
-          (kind == Kind.STAND_IN || kind == Kind.DOUBTFUL_BIRTH ? standIns : edges)
-              .add(new Mark(fact, fact.part, when));
-        }
+    for (Mark mark : marksOf(entries)) {
+      if (mark.part.kind() == Kind.STAND_IN || mark.part.kind() == Kind.DOUBTFUL_BIRTH) {
+        settle(mark, entries);
+      } else {
+        edges.add(mark);
       }
     }
-    standIns.sort(IN_TIME);
-    standIns.forEach(standIn -> settle(standIn, entries));
-    edges.sort(IN_TIME);
     for (List<Mark> ofThing : groups(edges, RowPart::thing)) {
       List<Mark> unpaired = new ArrayList<>();
       for (List<Mark> linked : groups(ofThing, RowPart::link)) {
-        List<Mark> rest = pair(linked);
+        List<Mark> rest =
+            pair(entries.getFirst().rules.isBefore07() ? linked : withoutStrays(linked));
         unpaired.addAll(linked.getFirst().part.link().isEmpty() ? rest : pairBackwards(rest));
       }
       unpaired.sort(IN_TIME);
       pairBackwards(pairWhereOneHasNoLink(unpaired));
     }
+  }
+
+  /** Release 0.6 knew of no {@link StrayDepartures}. */
+  static boolean mayDifferIn06(List<Entry> entries) {
+    return groups(marksOf(entries), RowPart::thing).stream()
+        .flatMap(ofThing -> groups(ofThing, RowPart::link).stream())
+        .anyMatch(linked -> !StrayDepartures.settle(linked, (_, _) -> {}).equals(linked));
+  }
+
+  private static List<Mark> withoutStrays(List<Mark> linked) {
+    return StrayDepartures.settle(linked, RowParts::end);
+  }
+
+  private static List<Mark> marksOf(List<Entry> entries) {
+    List<Mark> marks = new ArrayList<>(0);
+    for (Entry entry : entries) {
+      for (Fact fact : entry.facts) {
+        if (fact.part != null && fact.role != Role.SEX) {
+          marks.add(new Mark(fact, fact.part, fact.start == null ? When.NEVER : fact.start));
+        }
+      }
+    }
+    marks.sort(IN_TIME);
+    return marks;
   }
 
   private static Collection<List<Mark>> groups(List<Mark> marks, Function<RowPart, String> key) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.table.When;
@@ -22,6 +23,11 @@ final class SoundDates {
   static final long YEAR_3000 = When.NEVER.date();
 
   private static final int OLDEST_AGE = 150;
+  private static final Comparator<When> BY_DATE = Comparator.comparingLong(When::date);
+
+  /** A date alone comes first on its day. */
+  private static final Comparator<When> BY_DATE_AND_TIME =
+      BY_DATE.thenComparing(When::isTimed).thenComparingLong(When::time);
 
   private final List<Entry> entries;
   private final List<Happening> dated = new ArrayList<>();
@@ -57,6 +63,15 @@ final class SoundDates {
                     : fact.isVisit() && fact.end != null && dates.sound(fact.end) == null);
   }
 
+  /** Release 0.6 dated a visit with no start by whichever row of its first day was read first. */
+  static boolean mayDifferIn06(List<Entry> entries) {
+    var dates = new SoundDates(entries);
+    dates.findBirth(dates.people());
+    return entries.stream()
+        .flatMap(entry -> entry.facts.stream())
+        .anyMatch(fact -> fact.isVisit() && dates.sound(fact.start) == null);
+  }
+
   private List<Happening> settle() {
     List<Entry> people = people();
     findBirth(people);
@@ -79,13 +94,12 @@ final class SoundDates {
     if (undatedOnLists.isEmpty()) {
       return;
     }
-    Comparator<When> byDate = Comparator.comparingLong(When::date);
-    When lastKnown = dated.stream().map(SoundDates::lastSignOfLife).max(byDate).orElse(null);
+    When lastKnown = dated.stream().map(SoundDates::lastSignOfLife).max(BY_DATE).orElse(null);
     When death =
         dated.stream()
             .filter(known -> known.fact.role == Role.DEATH)
             .map(known -> known.start)
-            .min(byDate)
+            .min(BY_DATE)
             .orElse(null);
     undatedOnLists.forEach(
         (fact, entry) -> {
@@ -252,7 +266,10 @@ final class SoundDates {
         for (Fact fact : entry.facts) {
           When when = sound(fact.start);
           if (when != null && !when.isPartial() && !entry.visit.isEmpty()) {
-            firstDates.merge(entry.visit, when, (a, b) -> b.date() < a.date() ? b : a);
+            firstDates.merge(
+                entry.visit,
+                when,
+                BinaryOperator.minBy(entry.rules.isBefore07() ? BY_DATE : BY_DATE_AND_TIME));
           }
         }
       }

@@ -227,6 +227,8 @@ public final class TableLoad {
       if (staged.isEmpty() && mode != Mode.REPLACE) {
         noteRecoded(before, outcomes);
       }
+      Twins.stopIfCorrectedIdPasses(
+          before, outcomes, place -> merged.get(place).was(), intake.terms().corrections(), stops);
       carried.carry(
           before, outcomes, place -> merged.get(place).was(), intake.terms().corrections());
     }

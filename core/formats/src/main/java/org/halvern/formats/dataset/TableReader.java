@@ -105,8 +105,11 @@ record TableReader(TableFormat format, KeptCells cells, History history) {
     return kept;
   }
 
+  /** Only its offset tells a skipped time from the later one. */
   private static @Nullable When withoutOffset(@Nullable When when) {
-    return when == null ? null : new When(when.time(), when.date(), when.precision());
+    return when == null || when.clock() == When.Clock.SKIPPED
+        ? when
+        : new When(when.time(), when.date(), when.precision());
   }
 
   private static Entry withEarlierReadings(Row row, Table.Conversion<Entry> conversion)

@@ -32,7 +32,7 @@ import org.halvern.formats.table.Release;
 import org.halvern.model.Event;
 
 /**
- * Ties one patient's events to those that releases 0.2 to 0.5 made of the same rows, so that a site
+ * Ties one patient's events to those that releases 0.2 to 0.6 made of the same rows, so that a site
  * that they loaded doubles none of them, and keeps their corrections. Each release's events are
  * tied to those of the one before, as that release did itself.
  */
@@ -66,7 +66,9 @@ final class PreviousIds {
 
   private List<Outcome> settleAs(Release release, List<Entry> entries) throws IOException {
     Release before = release;
-    if (!release.isBefore06() && differIn05(entries)) {
+    if (!release.isBefore07() && differIn06(entries)) {
+      before = Release.R0_6;
+    } else if (!release.isBefore06() && differIn05(entries)) {
       before = Release.R0_5;
     } else if (!release.isBefore05() && differIn04(entries)) {
       before = Release.R0_4;
@@ -98,6 +100,10 @@ final class PreviousIds {
     return settleAlone(release, entries).stream()
         .map(row -> tie(row, previousEvents.getOrDefault(row.entry().previous, List.of()), joints))
         .toList();
+  }
+
+  private static boolean differIn06(List<Entry> entries) {
+    return haveReadingBy(Release.R0_6, entries) || History.mayHaveSettledOtherwiseIn06(entries);
   }
 
   private static boolean differIn05(List<Entry> entries) {

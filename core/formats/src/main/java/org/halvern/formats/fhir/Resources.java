@@ -3,7 +3,6 @@ package org.halvern.formats.fhir;
 import static org.halvern.formats.fhir.Elements.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,7 +10,6 @@ import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
-import org.halvern.formats.dataset.PaddedDates.Midnights;
 import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Patients.Subject;
@@ -171,7 +169,7 @@ final class Resources {
     } else {
       entry.inVisit(references.visitOf(resource));
     }
-    entry.mayPad(notation.zone().equals(ZoneOffset.UTC) ? Midnights.LOCAL : Midnights.LOCAL_OR_UTC);
+    entry.mayPad();
     if (resource.has(ModifiedParts.MARK)) {
       entry.note("a part with a modifierExtension gives no event, and is not read");
     }

@@ -79,7 +79,7 @@ public record OmopTimes(String date, String datetime) {
         Math.abs(time.date() - day.date()) <= SECONDS_PER_DAY
             && Math.abs(Times.startOfDay(time.time()) - day.date()) <= SECONDS_PER_DAY;
     return isNear && time.isTimed()
-        ? new When(time.time(), day.date(), time.precision(), time.ahead())
+        ? new When(time.time(), day.date(), time.precision(), time.ahead(), time.clock())
         : day;
   }
 

@@ -80,6 +80,19 @@ public final class RowIds {
     return OF_CONTENT + digits(content.hashBy(HASH), CONTENT_CHARS);
   }
 
+  /**
+   * The id of an event that {@link #ofContent} does not tell from another row's, with its former
+   * ids.
+   *
+   * @param difference how its times were written
+   */
+  public static String ofTwin(String id, String difference) {
+    String shared = own(id);
+    return OF_CONTENT
+        + digits(hash(shared, difference), CONTENT_CHARS)
+        + id.substring(shared.length());
+  }
+
   /** Of those that enter an id. */
   public static HashValue128 hashOfTags(SortedMap<String, String> tags) {
     var texts = new HashedBytes();

@@ -3,6 +3,8 @@ package org.halvern.formats.table;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,8 +20,18 @@ import org.jspecify.annotations.Nullable;
  * @param date the local date, as its 00:00 UTC; of a month or year, its first
  * @param ahead the seconds by which its clock was ahead of UTC. Two that differ only in that are
  *     equal, since which rows are one, and so their ids, must not depend on it
+ * @param clock what was written, where the other parts do not show that
  */
-public record When(long time, long date, Precision precision, int ahead) {
+public record When(long time, long date, Precision precision, int ahead, Clock clock) {
+  /** What the load's zone has hidden of a time of day. */
+  public enum Clock {
+    PLAIN,
+    /** It was written as 00:00:00Z, and may be a padded date. */
+    MIDNIGHT_IN_UTC,
+    /** The zone's clocks skipped it, so it has the instant of a later time. */
+    SKIPPED
+  }
+
   /** How much of the time was given. */
   public enum Precision {
     TIME,
@@ -33,6 +45,10 @@ public record When(long time, long date, Precision precision, int ahead) {
 
   private static final Pattern PARTIAL = Pattern.compile("(\\d{4})(?:-(\\d\\d)(?:-00)?)?");
   private static final int MONTH_CHARS = "2024-01".length();
+
+  public When(long time, long date, Precision precision, int ahead) {
+    this(time, date, precision, ahead, Clock.PLAIN);
+  }
 
   /** One with no offset. */
   public When(long time, long date, Precision precision) {
@@ -71,7 +87,23 @@ public record When(long time, long date, Precision precision, int ahead) {
         dated.time(),
         dated.localDate(),
         dated.dateAlone() ? Precision.DAY : Precision.TIME,
-        dated.ahead());
+        dated.ahead(),
+        clockOf(dated, text, notation));
+  }
+
+  private static Clock clockOf(DatedTime dated, String text, Notation notation) {
+    if (dated.dateAlone() || notation.zone().equals(ZoneOffset.UTC)) {
+      return Clock.PLAIN;
+    }
+    var local = LocalDateTime.ofEpochSecond(dated.time() + dated.ahead(), 0, ZoneOffset.UTC);
+    if (notation.zone().getRules().getValidOffsets(local).isEmpty()) {
+      return Clock.SKIPPED;
+    }
+    boolean isWrittenSo =
+        dated.time() % SECONDS_PER_DAY == 0
+            && WrittenTimes.parseDated(text, notation.inUtc())
+                .equals(new DatedTime(dated.time(), 0, false));
+    return isWrittenSo ? Clock.MIDNIGHT_IN_UTC : Clock.PLAIN;
   }
 
   /** Null for none, and for a month or year. */
@@ -126,5 +158,19 @@ public record When(long time, long date, Precision precision, int ahead) {
   @Override
   public int hashCode() {
     return Objects.hash(time, date, precision);
+  }
+
+  /** Keyless rows are dealt and ordered by this text, so it must never change. */
+  @Override
+  public String toString() {
+    return "When[time="
+        + time
+        + ", date="
+        + date
+        + ", precision="
+        + precision
+        + ", ahead="
+        + ahead
+        + "]";
   }
 }

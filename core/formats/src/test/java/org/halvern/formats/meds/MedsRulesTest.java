@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.formats.Imported;
 import org.halvern.formats.ParquetFiles;
+import org.halvern.formats.source.RowIds;
+import org.halvern.model.Event;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -59,7 +61,11 @@ class MedsRulesTest {
           folder.resolve("data/0.parquet"),
           "SELECT 1 AS subject_id, * REPLACE (time::TIMESTAMP AS time) FROM %s ORDER BY time %s, code %2$s"
               .formatted(csv(rows), order));
-      assertThat(Imported.from(folder).siteOfEvent().keySet().stream().map(Imported::shown))
+      Stream<Event> stored =
+          Imported.from(folder).siteOfEvent().keySet().stream()
+              .map(event -> event.withId(RowIds.own(event.id())))
+              .distinct();
+      assertThat(stored.map(Imported::shown))
           .as(lines.getFirst())
           .map(event -> event.substring("1 ".length()))
           .containsExactlyInAnyOrderElementsOf(after("> ", lines));

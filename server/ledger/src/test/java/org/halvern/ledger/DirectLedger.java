@@ -40,6 +40,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
   volatile String secret = "the operator's";
   private final Path folder;
   private LedgerState state;
+  private Optional<TwinLedger> twin = Optional.empty();
   private int restarts;
   private boolean closed;
 
@@ -47,6 +48,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
     this.folder = folder;
     state = new LedgerState(folder.resolve("0"));
     state.upgrade();
+    Optional.ofNullable(Integer.getInteger("ledger.restartEvery")).ifPresent(n -> addTwin(n, 0));
     Genesis.Builder genesis = Genesis.newBuilder().setKey0(folder.hashCode());
     call(Command.newBuilder().setGenesis(genesis.addAllSites(List.of(sites))));
   }
@@ -68,6 +70,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
     log.add(command);
     state.beginEntry(log.size());
     results.add(state.apply(command));
+    twin.ifPresent(other -> other.apply(log.size(), log.getLast(), results.getLast()));
     return results.getLast();
   }
 
@@ -132,16 +135,29 @@ final class DirectLedger implements Ledger, AutoCloseable {
 
   synchronized void upgrade() {
     state.upgrade();
+    twin.ifPresent(other -> other.state().upgrade());
+  }
+
+  synchronized void addTwin(int restartEvery, long seed) {
+    if (twin.isEmpty()) {
+      twin = Optional.of(new TwinLedger(folder, state, restartEvery, seed));
+    }
+  }
+
+  synchronized void assertTwinHasTheSameContents() throws IOException {
+    twin.orElseThrow().assertSameContentsAs(state);
   }
 
   /** As the first entry of this release does. */
   synchronized void adoptCurrentRules() {
     state.adoptRules(Snapshot.CURRENT_RULES);
+    twin.ifPresent(other -> other.state().adoptRules(Snapshot.CURRENT_RULES));
   }
 
   synchronized void refoundInFormat(int format, String... sites) {
     rollBackTo(folder.resolve(String.valueOf(++restarts)));
     state.upgradeTo(format);
+    twin.ifPresent(other -> other.state().upgradeTo(format));
     call(
         Command.newBuilder()
             .setGenesis(Genesis.newBuilder().setKey0(restarts).addAllSites(List.of(sites))));
@@ -168,6 +184,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
     state.close();
     try {
       state = new LedgerState(checkpoint);
+      twin.ifPresent(other -> other.copy(state));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -177,5 +194,6 @@ final class DirectLedger implements Ledger, AutoCloseable {
   public synchronized void close() {
     closed = true;
     state.close();
+    twin.ifPresent(TwinLedger::close);
   }
 }

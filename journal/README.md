@@ -177,6 +177,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [audit-on-the-barrier](audit-on-the-barrier.md): A query's audit entry is the entry that fixes its snapshot.
 - [archiving-the-audit-trail](archiving-the-audit-trail.md): The trail is compressed, and can be moved into files.
 - [a-hospital-in-control](a-hospital-in-control.md): A hospital's pause, veto and record lie in a file that the hub never writes.
+- [the-last-check](the-last-check.md): One check before a reply's first byte.
 
 ## Nodes, links and clients
 

@@ -172,6 +172,20 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** Any other way to a client would pass the check before the first byte by. */
+  @Test
+  void oneClassWritesToAClient() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.StreamedReply")
+        .should()
+        .callMethodWhere(
+            target(
+                fullNameMatching(
+                    "(jakarta\\.servlet|io\\.javalin)\\..*\\.(getOutputStream|outputStream|getWriter|flushBuffer|write\\w+Stream)\\(.*")))
+        .check(PRODUCT);
+  }
+
   @Test
   void gatewaysAndTheLedgerNeverHoldAnEvent() {
     noClasses()

@@ -106,8 +106,10 @@ class RolesTest {
     NODES.put("ledger-1", NodeMain.start(directory, "ledger-1"));
     NODES.put("gateway-1", NodeMain.start(directory, "gateway-1"));
     NODES.put("a-1", NodeMain.start(directory, "a-1"));
+    NODES.put("b-1", NodeMain.start(directory, "b-1"));
     try (var admin =
         HalvernClient.forCluster(directory, directory.readConfig(), directory.readAdminToken())) {
+      admin.callGateway("POST", "/v1/definitions", Map.of("name", "trial", "query", "\"A\""));
       for (String role : ROLES) {
         String token = IssuedTokens.PREFIX + ClusterDirectory.newSecret();
         var terms =

@@ -352,6 +352,8 @@ class StudiesTest {
     assertThat(CLUSTER.run("recruit --site=b", snapshot, "trial@1").succeeded().out()).isEmpty();
     assertThat(CLUSTER.run("audit", "--act=recruit", "--site=b").succeeded().out())
         .contains("nurse");
+    assertThat(CLUSTER.run("audit", "--act=members").succeeded().out())
+        .contains("nurse", "recruit:a");
     assertThat(
             List.of(
                 run(nurse, "recruit --site=b", snapshot, "trial@1"),
@@ -364,6 +366,40 @@ class StudiesTest {
         .contains("exactly one REPORT SITE OF");
     assertThat(CLUSTER.run("recruit --site=c", snapshot, "trial@1").expect(2).err())
         .contains("none of that snapshot's sites");
+  }
+
+  @Test
+  void aRecruiterGetsTheListThatWasCountedAndIsToldOfNoRareUnit() throws IOException {
+    load("a", crowd("LAB:common,2020-01-01").replace(",,", ",8,%"));
+    load("b", "one,LAB:rare,2020-01-01,9,mmol/mol\n");
+    String home = "; REPORT SITE OF THE LATEST \"LAB:*\" AT ANY TIME CALLED \"Home\"";
+    run(researcher, "definitions save", "open", "FIRST (\"LAB:*\" > 7)" + home).succeeded();
+    run(researcher, "definitions save", "wrong", "(\"LAB:*\" > 7 \"kg\")" + home).succeeded();
+    String counter = token("blurred-planner", "--role=counts,sites");
+    String id = run(counter, "query --json", "SAVED \"open@1\"").json().at("/snapshot/id").asText();
+    String roles = "--role=recruit:a:open@1:%1$s,recruit:b:open@1:%1$s,recruit:a:wrong@1:%1$s";
+    String nurse = token("second-nurse", roles.formatted(id));
+    String snapshot = "--snapshot=" + id;
+
+    assertThat(run(nurse, "recruit --site=a", snapshot, "open@1").succeeded().out().lines())
+        .hasSize(60);
+    assertThat(run(nurse, "recruit --site=b", snapshot, "open@1").succeeded().out()).isEmpty();
+    assertThat(run(nurse, "recruit --site=a", snapshot, "wrong@1").expect(2).err())
+        .contains("gives no list")
+        .doesNotContain("LAB:rare", "mmol");
+  }
+
+  @Test
+  void noTokenIsMadeForAVersionThatAnyoneCouldStillSave() {
+    assertThat(CLUSTER.run("token create early", "--role=recruit:a:unsaved@1:1-a").expect(2).err())
+        .contains("no definition unsaved@1 is saved");
+  }
+
+  @Test
+  void theAuditOfMembersHasListsOfIndexDates() {
+    CLUSTER.ask(
+        "gateway-1", "POST", "/v1/queries", "{\"query\": \"\\\"DATED\\\"\", \"index\": true}");
+    assertThat(CLUSTER.run("audit", "--act=members").succeeded().out()).contains("DATED");
   }
 
   @Test

@@ -64,6 +64,7 @@ final class Asker {
   private final BlurKeys keys;
   private final SpentTokens spent;
   private @Nullable Blurring blurring;
+  private @Nullable Threshold commonUnits;
 
   /** Those of the last answer. */
   private Withdrawals.Id withdrawals = Withdrawals.Id.NONE;
@@ -135,7 +136,13 @@ final class Asker {
    * one, which their reading names.
    */
   boolean needsUnitsFor(ParsedQuery query) {
-    return Disclosure.blursFor(principal) && query.leavesUnitsOpen();
+    return (Disclosure.blursFor(principal) || commonUnits != null) && query.leavesUnitsOpen();
+  }
+
+  /** From now on it compares as a blurred token does, though its answer stays exact. */
+  void turnToCommonUnits(Deadline deadline) {
+    BlurKeys.Grant free = BlurKeys.await(keys.spendQuery("", 0, 1), deadline);
+    commonUnits = Disclosure.blurred(free.key().toByteArray()).threshold();
   }
 
   /** Refuses a query whose text alone asks more than the token may know. */
@@ -220,7 +227,9 @@ final class Asker {
   private UnaryOperator<Plan> adapter(
       QueryBody request, int weight, Snapshot snapshot, Deadline deadline) {
     if (!Disclosure.blursFor(principal)) {
-      return plan -> plan;
+      Threshold common = commonUnits;
+      return plan ->
+          common == null ? plan : plan.forBlurring(BlurredProbes.of(plan.probes(), common));
     }
     Threshold threshold = startBlurring(request, weight, snapshot, deadline).disclosure.threshold();
     return plan -> plan.forBlurring(BlurredProbes.of(plan.probes(), threshold));
@@ -292,8 +301,17 @@ final class Asker {
     tellLedger(() -> keys.noteOutcome(name(), question, unfinished));
   }
 
+  void noteRefused(Refusal refusal) {
+    // These two turn on the cohort's size, so they are paid for like an answer.
+    if (refusal.code() == ErrorCode.TOO_COSTLY || refusal.code() == ErrorCode.SHORT_OF_MEMORY) {
+      noteOutcome(/* unfinished= */ false);
+    } else if (refusal.code() == ErrorCode.OVERLOADED && !isEarly) {
+      refund();
+    }
+  }
+
   /** For a refusal that tells nothing of any patient. After an early count, the rest is owed. */
-  void refund() {
+  private void refund() {
     int paid = blurring == null ? 0 : blurring.paid;
     if (isClaimed.getAndSet(true)) {
       noteOutcome(/* unfinished= */ true);
@@ -389,7 +407,11 @@ final class Asker {
   }
 
   /** Refuses a comparison or a count that the stored data make unsound. */
-  QueryResult checked(QueryResult answer) {
+  QueryResult checked(QueryResult answer, QueryBody request) {
+    if (request.recruit()) {
+      Recruitment.checkData(answer);
+      return answer;
+    }
     long unclear = check(answer.query(), answer.census(), answer, 0);
     if (answer.question().earlier() instanceof Question.Earlier(String _, Question earlier)) {
       var _ =

@@ -73,8 +73,9 @@ record CohortExport(QueryBody query, CohortTable table) {
     };
   }
 
-  void send(Context http, QueryResult answer, Asker exporter, MemberPieces pieces)
-      throws IOException {
+  void send(GuardedAnswer guarded, Asker exporter, MemberPieces pieces) throws IOException {
+    Context http = guarded.http();
+    QueryResult answer = guarded.result();
     if (!answer.isComplete()) {
       throw new IllegalArgumentException("An incomplete answer is no cohort");
     }

@@ -91,12 +91,27 @@ record Coordinator(
     request.sites().check(query, attempt.whole);
     request.checkSuits(query);
     asker.fitPause(query, request, time.last());
-    Question question =
-        plan(
-            attempt,
-            withUnits(attempt, query, memory),
-            then -> onEarlier(() -> readOn(then, written, charge)));
-    return paused(attempt, shorter -> finishInCommonUnits(shorter, question, memory));
+    Supplier<QueryResult> run =
+        () -> {
+          Question question =
+              plan(
+                  attempt,
+                  withUnits(attempt, query, memory),
+                  then -> onEarlier(() -> readOn(then, written, charge)));
+          return paused(attempt, shorter -> finishInCommonUnits(shorter, question, memory));
+        };
+    long heldBytes = memory.heldBytes();
+    try {
+      return run.get();
+    } catch (Recruitment.MixedUnits mixed) {
+      if (!query.leavesUnitsOpen()) {
+        throw mixed;
+      }
+      // Only a blurred token can have counted this list, and did so in the common units.
+      memory.shrinkTo(heldBytes);
+      asker.turnToCommonUnits(time.forStep());
+      return run.get();
+    }
   }
 
   /** The snapshot that the request would get, on which no answer may rest. */
@@ -366,7 +381,7 @@ record Coordinator(
   private QueryResult finish(Attempt attempt, Question question, MemoryBudget.Account memory) {
     long heldBytes = memory.heldBytes();
     try {
-      return attempt.asker.checked(ask(attempt, question, memory));
+      return attempt.asker.checked(ask(attempt, question, memory), attempt.request);
     } catch (Refusal refusal) {
       if (refusal.code() != ErrorCode.ERASED_MEANWHILE) {
         throw refusal;

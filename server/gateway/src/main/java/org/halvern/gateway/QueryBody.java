@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code POST /v1/queries}.
  *
  * @param text for an ATLAS definition, its query with concept ids in place of codes
+ * @param recruiter the site whose list of recruits is asked for
  */
 record QueryBody(
     String text,
@@ -41,11 +42,10 @@ record QueryBody(
     TimeOptions time,
     Optional<String> snapshot,
     Duration timeout,
-    Duration siteWait) {
+    Duration siteWait,
+    Optional<String> recruiter) {
 
-  /**
-   * What can be asked for besides the count. All but an export and a recruit are flags of the body.
-   */
+  /** What can be asked for besides the count. All but an export are flags of the body. */
   enum Option {
     EXPORT,
     MEMBERS,
@@ -54,7 +54,6 @@ record QueryBody(
     BREAKDOWN,
     COLUMNS,
     IMPACT,
-    RECRUIT,
     KEEP,
     EXPLAIN;
 
@@ -124,7 +123,8 @@ record QueryBody(
         new TimeOptions(text(body, "newSince"), flag(body, "coverage")),
         text(body, "snapshot"),
         timeout(body),
-        millis(body, "waitMs", 0).orElse(Duration.ZERO));
+        millis(body, "waitMs", 0).orElse(Duration.ZERO),
+        Optional.empty());
   }
 
   /** With all that an exported cohort's table and record need. */
@@ -141,7 +141,13 @@ record QueryBody(
         time,
         snapshot,
         timeout,
-        siteWait);
+        siteWait,
+        recruiter);
+  }
+
+  QueryBody forRecruitsOf(String site) {
+    return new QueryBody(
+        text, atlas, asked, sites, time, snapshot, timeout, siteWait, Optional.of(site));
   }
 
   boolean members() {
@@ -157,7 +163,7 @@ record QueryBody(
   }
 
   boolean recruit() {
-    return asked.contains(Option.RECRUIT);
+    return recruiter.isPresent();
   }
 
   boolean keep() {
@@ -223,7 +229,7 @@ record QueryBody(
 
   QueryBody at(String snapshotId) {
     return new QueryBody(
-        text, atlas, asked, sites, time, Optional.of(snapshotId), timeout, siteWait);
+        text, atlas, asked, sites, time, Optional.of(snapshotId), timeout, siteWait, recruiter);
   }
 
   /** Without building the body, which may be anyone's. Empty if it is unsound. */
@@ -255,6 +261,7 @@ record QueryBody(
         options.add(option.field());
       }
     }
+    recruiter.ifPresent(site -> options.addAll(List.of("recruit", "recruit:" + site)));
     if (!sites.names().isEmpty()) {
       options.add("sites");
     }

@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.halvern.language.DataChecks;
 import org.halvern.match.merge.Member;
 import org.halvern.match.merge.ReportTotals;
 import org.halvern.match.report.Aggregate;
 import org.halvern.match.report.HomeSites;
 import org.halvern.match.report.ReportColumns;
+import org.halvern.model.Refusal;
 import org.halvern.model.SavedDefinition;
 import org.halvern.model.query.CohortReport;
 import org.halvern.model.query.Selectors;
@@ -32,6 +34,9 @@ record Recruitment(QueryBody query, String site) {
 
   /** A pseudonym as text, and its place in the list that is sorted. */
   private static final int HEAP_PER_RECRUIT = 96;
+
+  private static final String UNSOUND =
+      "this definition gives no list on that snapshot, which has %s; a token with the roles members and sites is told more when it runs the definition";
 
   static Recruitment from(JsonNode body, Principal who) {
     for (var field : body.properties()) {
@@ -53,7 +58,7 @@ record Recruitment(QueryBody query, String site) {
     ObjectNode query = Json.MAPPER.createObjectNode();
     query.put("query", "SAVED " + Selectors.quote(definition.toString())).put("snapshot", snapshot);
     query.set("timeoutMs", body.get("timeoutMs"));
-    return new Recruitment(QueryBody.from(query).with(QueryBody.Option.RECRUIT), site);
+    return new Recruitment(QueryBody.from(query).forRecruitsOf(site), site);
   }
 
   private static String required(JsonNode body, String field) {
@@ -78,6 +83,33 @@ record Recruitment(QueryBody query, String site) {
     }
   }
 
+  /** Its text names nothing that is stored. */
+  static final class MixedUnits extends Refusal {
+    private static final long serialVersionUID = 1;
+
+    private MixedUnits() {
+      super(Kind.BAD_INPUT, UNSOUND.formatted("units that do not suit one of its comparisons"));
+    }
+  }
+
+  /** Like the checks of any query, but the hospital may not learn what another one stores. */
+  static void checkData(QueryResult answer) {
+    if (!answer.isComplete()) {
+      return;
+    }
+    DataChecks checks = answer.query().dataChecks();
+    try {
+      checks.checkConcepts(answer.census());
+    } catch (Refusal _) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, UNSOUND.formatted("rows whose concept is unclear"));
+    }
+    try {
+      checks.checkUnits(answer.census(), /* ofAllSites= */ true);
+    } catch (Refusal _) {
+      throw new MixedUnits();
+    }
+  }
+
   /** What sending takes, besides the answer. */
   long heapBytes(QueryResult answer) {
     return answer.isComplete()
@@ -87,7 +119,9 @@ record Recruitment(QueryBody query, String site) {
         : 0;
   }
 
-  void send(Context http, QueryResult answer) throws IOException {
+  void send(GuardedAnswer guarded) throws IOException {
+    Context http = guarded.http();
+    QueryResult answer = guarded.result();
     if (!answer.isComplete()) {
       ObjectNode body = Json.MAPPER.createObjectNode().put("status", "incomplete");
       Sets.difference(answer.missingSites(), answer.withheldSites())

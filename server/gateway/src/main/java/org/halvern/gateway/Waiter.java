@@ -35,6 +35,7 @@ final class Waiter {
   private final BooleanSupplier hasLeft;
   private final Consumer<Deadline> tokenCheck;
   private Deadline nextTokenCheck = Deadline.after(TOKEN_PERIOD);
+  private boolean hasWaitedForASite;
   private volatile @Nullable CompletableFuture<?> awaited;
 
   /**
@@ -57,8 +58,12 @@ final class Waiter {
     return patience;
   }
 
-  boolean isWilling() {
-    return patience.endNanos() != sinceNanos;
+  void noteWaitForASite() {
+    hasWaitedForASite = true;
+  }
+
+  boolean hasWaitedForASite() {
+    return hasWaitedForASite;
   }
 
   /** Nothing tells a handler that its client has hung up, so it looks. */

@@ -2,6 +2,8 @@ package org.halvern.gateway;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import io.javalin.http.Context;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -10,8 +12,8 @@ import org.halvern.ledger.Snapshots;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
-import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
+import org.halvern.node.http.LastCheck;
 import org.halvern.node.work.MemoryBudget;
 
 /**
@@ -27,14 +29,6 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
 
   /** How often the ledger is asked whether a site that stays down has been given up. */
   private static final Duration LOSS_PERIOD = Duration.ofSeconds(3);
-
-  /** A request that has taken longer has its token checked again before it is answered. */
-  private static final Duration LONG_REQUEST = Duration.ofSeconds(10);
-
-  /** So has one that was willing to wait, and was queued for longer. */
-  private static final Duration LONG_QUEUE = Duration.ofSeconds(1);
-
-  private static final Duration LEAST_FOR_A_CHECK = Duration.ofMillis(100);
 
   /**
    * The first complete answer, or else the last one. No attempt starts after the request's wait.
@@ -55,8 +49,9 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
     }
     asker.noteOutcome(answer.canBeFinished());
     if (!answer.canBeFinished() || !request.siteWait().isPositive()) {
-      return madeFinal(answer, request, asker, memory, waiter);
+      return answer;
     }
+    waiter.noteWaitForASite();
     // Each attempt is a whole query, so one that fails though its sites are up makes the next wait.
     Duration pause = POLL_PERIOD;
     Deadline next = Deadline.now();
@@ -81,43 +76,55 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
         next = Deadline.after(pause);
       }
     }
-    return checkedAgain(answer, request, asker, memory, waiter);
+    return answer;
   }
 
-  /** The last step before the first byte of an answer that has not waited for a site. */
-  QueryResult madeFinal(
-      QueryResult answer,
+  /** Gives the first answer, so that nothing holds it once it has a successor. */
+  interface First {
+    QueryResult answer() throws InterruptedException;
+  }
+
+  /**
+   * Sends the answer, or else its successor if patients have withdrawn by the time of its first
+   * byte. Returns the one that was sent.
+   */
+  QueryResult deliver(
+      First first,
+      Context http,
       QueryBody request,
       Asker asker,
       MemoryBudget.Account memory,
-      Waiter waiter) {
-    boolean hasWaited =
-        waiter.isWilling() && answer.timing().queuedMillis() > LONG_QUEUE.toMillis();
-    return !hasWaited && System.nanoTime() - waiter.sinceNanos() <= LONG_REQUEST.toNanos()
-        ? answer
-        : checkedAgain(answer, request, asker, memory, waiter);
-  }
-
-  /** While it waited or ran, its token may have been revoked, and patients may have withdrawn. */
-  private QueryResult checkedAgain(
-      QueryResult answer,
-      QueryBody request,
-      Asker asker,
-      MemoryBudget.Account memory,
-      Waiter waiter) {
+      Waiter waiter,
+      GuardedAnswer.Reply reply)
+      throws IOException, InterruptedException {
     long waitEndNanos = waiter.patience().endNanos();
     Deadline due = new Deadline(waitEndNanos + request.timeout().toNanos());
-    while (!stillHolds(answer, waiter, checkIsDue(request, waiter))) {
-      if (due.passed()) {
-        throw new Refusal(
-            ErrorCode.UNAVAILABLE, "the withdrawals changed while the query ran; ask again");
+    QueryResult answer = first.answer();
+    if (waiter.hasWaitedForASite()) {
+      LastCheck.of(http).insist();
+    }
+    while (true) {
+      long heldBytes = memory.heldBytes();
+      try {
+        GuardedAnswer.send(
+            answer, http, coordinator.snapshots(), () -> checkIsDue(request, waiter), reply);
+        return answer;
+      } catch (GuardedAnswer.Outdated outdated) {
+        if (due.passed()) {
+          throw outdated;
+        }
       }
       long oldBytes = answer.findings().heapBytes();
+      memory.shrinkTo(heldBytes);
       long againNanos = Math.min(System.nanoTime(), waitEndNanos);
-      answer = coordinator.answerAgain(answer, request, asker, memory, againNanos, waiter);
+      try {
+        answer = coordinator.answerAgain(answer, request, asker, memory, againNanos, waiter);
+      } catch (Refusal refusal) {
+        asker.noteRefused(refusal);
+        throw refusal;
+      }
       memory.shrinkTo(memory.heldBytes() - oldBytes);
     }
-    return answer;
   }
 
   /** A ledger that is away is not load, so only a wait for sites goes to it. */
@@ -125,24 +132,6 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
     long siteWaitEnd = waiter.sinceNanos() + request.siteWait().toNanos();
     long from = Math.clamp(System.nanoTime(), siteWaitEnd, waiter.patience().endNanos());
     return new Deadline(from + request.timeout().toNanos());
-  }
-
-  /** Without the ledger not even bounds are known to hold, so it refuses. */
-  private boolean stillHolds(QueryResult answer, Waiter waiter, Deadline due) {
-    Deadline check = Deadline.after(Comparators.max(due.left(), LEAST_FOR_A_CHECK));
-    String id = answer.snapshot().id();
-    try {
-      waiter.checkToken(check);
-      return whoIsHidden(find(id, check).snapshot()) == whoIsHidden(answer.snapshot());
-    } catch (Refusal refusal) {
-      throw refusal.code().retry() == ErrorCode.Retry.NEVER
-          ? refusal
-          : new Refusal(refusal.code(), refusal.getMessage() + "; ask again on snapshot " + id);
-    }
-  }
-
-  private static long whoIsHidden(Snapshot snapshot) {
-    return snapshot.directory().withdrawals().whoIsHidden();
   }
 
   /** The new answer, or the old one if a later attempt may do better. */

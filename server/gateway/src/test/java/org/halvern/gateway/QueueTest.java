@@ -133,7 +133,8 @@ class QueueTest {
       assertThat(reply.body().path("count").asInt()).isEqualTo(PATIENTS);
       assertThat(reply.body().at("/stats/queuedMillis").asInt()).isGreaterThan(1500);
     }
-    assertThat(cluster.finds).as("each has checked the withdrawals again").hasValue(2);
+    await(() -> gauge("query.memory.bytes") == 0);
+    assertThat(cluster.finds).as("these and the two before them have checked again").hasValue(4);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.halvern.ledger.wire.WholeRecord;
 import org.halvern.model.Snapshot;
 import org.halvern.node.ThisRelease;
 import org.halvern.node.auth.Principal;
+import org.halvern.node.http.LastCheck;
 
 /** One request with {@code keep}. Every copy of it gets the reply of the first that was kept. */
 public final class Keeping {
@@ -28,6 +29,9 @@ public final class Keeping {
 
   /** A complete answer, as its record needs it. */
   public interface Answer {
+    /** The request that it answers. */
+    Context http();
+
     Snapshot snapshot();
 
     SnapshotLife retention();
@@ -82,7 +86,7 @@ public final class Keeping {
     return made.isPresent();
   }
 
-  public void keepAndReply(Answer answer, Context http) throws IOException {
+  public void keepAndReply(Answer answer) throws IOException {
     charge.accept(RecordJson.HEAP_PER_RECORD);
     RecordLabel label =
         KeptRecords.dated(draft, answer.retention().asOf())
@@ -99,6 +103,7 @@ public final class Keeping {
             .setRelease(ThisRelease.NAME)
             .setVocabularyVersion(answer.snapshot().vocabularyVersion())
             .build();
-    RecordJson.sendAsAnswer(records.keep(label, content), http);
+    LastCheck.of(answer.http()).settlePremise();
+    RecordJson.sendAsAnswer(records.keep(label, content), answer.http());
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -54,8 +53,7 @@ public record Rerun(WholeRecord record, JsonNode query) {
   /**
    * @param charge told of the heap that is about to be used, and may refuse
    */
-  public void compareAndReply(Keeping.Answer answer, LongConsumer charge, Context http)
-      throws IOException {
+  public void compareAndReply(Keeping.Answer answer, LongConsumer charge) throws IOException {
     ByteString kept = record.getContent().getAnswer();
     charge.accept(2L * HEAP_PER_BYTE * kept.size());
     ByteString.Output written = ByteString.newOutput();
@@ -66,7 +64,7 @@ public record Rerun(WholeRecord record, JsonNode query) {
     JsonNode then = Json.MAPPER.readTree(kept.newInput());
     JsonNode now = Json.MAPPER.readTree(written.toByteString().newInput());
     StreamedReply.send(
-        http,
+        answer.http(),
         Json.CONTENT_TYPE,
         out -> {
           // Closed only on success: closing would make a part of the list look whole.

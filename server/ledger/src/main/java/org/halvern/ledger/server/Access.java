@@ -68,10 +68,9 @@ final class Access {
           LIST_RECORDS,
           DROP_RECORD,
           SAVE_DEFINITION,
-          FIND_DEFINITIONS,
           LIST_DEFINITIONS ->
           caller.role() == Role.GATEWAY;
-      case WRITE_CHUNK, SET_VOCABULARY -> !site;
+      case WRITE_CHUNK, SET_VOCABULARY, FIND_DEFINITIONS -> !site;
       case ADD_SITE,
           RETIRE_SITE,
           ACCEPT_LOSS,

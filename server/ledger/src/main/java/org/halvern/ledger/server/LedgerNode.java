@@ -92,7 +92,7 @@ public final class LedgerNode {
             client::takeTurn)
         .addTo(node.http());
     new StopWaitingRoute(node, client.admin()).addTo(node.http());
-    new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
+    new TokenRoutes(node, client.admin(), witnesses, client.definitions()).addTo(node.http());
     new RebuildRoutes(node, replica, machine, witness, witnesses, reviewer, client.audit(), scratch)
         .addTo(node.http());
     AuditRoutes.serve(node, client.audit());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +19,9 @@ import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.Revocations;
 import org.halvern.ledger.wire.StoredToken;
+import org.halvern.model.DefinitionLibrary;
 import org.halvern.model.Refusal;
+import org.halvern.model.SavedDefinition;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
@@ -30,7 +33,8 @@ import org.halvern.node.http.Json;
 import org.halvern.node.http.Parameters;
 
 /** Creating, listing and revoking tokens. A token's maker sends its hash, never the token. */
-record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses) {
+record TokenRoutes(
+    NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses, DefinitionLibrary definitions) {
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final List<String> FIELDS =
       List.of("hash", "roles", "expires", "requestsPerMinute", "queriesPerDay");
@@ -112,7 +116,17 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
     if (role.site() != null && !node.cluster().sites().contains(role.site())) {
       throw bad("this network has no site \"" + role.site() + "\"");
     }
+    role.definition().ifPresent(this::requireSaved);
     return role;
+  }
+
+  /** Otherwise whoever saved that version first would choose the list. */
+  private void requireSaved(SavedDefinition.Id id) {
+    List<SavedDefinition> found = new ArrayList<>();
+    definitions.find(List.of(id), found::add);
+    if (found.isEmpty()) {
+      throw bad("no definition " + id + " is saved; save it before making a token for its list");
+    }
   }
 
   private static Instant expiry(JsonNode given) {

@@ -2,6 +2,7 @@ package org.halvern.ledger.state;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.halvern.ledger.wire.ArchiveAudit;
 import org.halvern.ledger.wire.AuditArchive;
@@ -192,12 +193,17 @@ final class AuditLog {
       if ((site.isEmpty() || entry.getSitesList().contains(site))
           && (read.getSinceMillis() == 0 || entry.getTimeMillis() >= read.getSinceMillis())
           && (read.getWho().isEmpty() || read.getWho().equals(entry.getWho()))
-          && (read.getAct().isEmpty()
-              || read.getAct().equals(entry.getAct())
-              || entry.getOptionsList().contains(read.getAct()))) {
+          && (read.getAct().isEmpty() || isOfAct(entry, read.getAct()))) {
         page.addEntries(entry);
       }
     }
     return page.setNextBefore(number > archived ? number + 1 : 0).build();
+  }
+
+  /** "members" stands for every option that gives a list of patients. */
+  private static boolean isOfAct(AuditEntry entry, String act) {
+    Set<String> options = act.equals("members") ? Set.of(act, "index", "recruit") : Set.of(act);
+    return act.equals(entry.getAct())
+        || entry.getOptionsList().stream().anyMatch(options::contains);
   }
 }

@@ -62,6 +62,12 @@ public record TokenRole(Kind kind, @Nullable String site, @Nullable String list)
         .map(kind -> new TokenRole(kind, site, null));
   }
 
+  /** That of a recruiter's list. */
+  public Optional<SavedDefinition.Id> definition() {
+    return Optional.ofNullable(list)
+        .flatMap(text -> SavedDefinition.Id.parse(text.substring(0, text.indexOf(':'))));
+  }
+
   public boolean allows(Permission permission) {
     boolean ownSite = site != null && site.equals(permission.site());
     return kind == Kind.ADMIN

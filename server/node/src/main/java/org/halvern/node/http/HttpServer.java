@@ -163,7 +163,7 @@ public final class HttpServer implements AutoCloseable {
           String key = Strings.nullToEmpty(request.header(KEY_HEADER));
           keysBeingServed.add(key);
           try {
-            route.handle(request, principal);
+            LastCheck.around(request, needed, principal, route);
           } finally {
             keysBeingServed.remove(key);
           }

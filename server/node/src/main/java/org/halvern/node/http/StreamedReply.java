@@ -10,7 +10,8 @@ import org.halvern.model.Background;
 
 /**
  * Sends a body of any size so that a client can tell a part from the whole, however the connection
- * ends. The end of a connection is never what ends a body.
+ * ends. The end of a connection is never what ends a body. The first byte waits for the {@link
+ * LastCheck}.
  */
 public final class StreamedReply {
   private StreamedReply() {}
@@ -42,7 +43,14 @@ public final class StreamedReply {
     }
     OutputStream plain = request.res().getOutputStream();
     OutputStream filtered = filter.apply(plain);
-    body.writeTo(leftOpen(filtered));
+    var head = new HeldHead(filtered, LastCheck.of(request)::beforeFirstByte);
+    try {
+      body.writeTo(leftOpen(head));
+    } catch (IOException | RuntimeException e) {
+      head.throwIfRefused();
+      throw e;
+    }
+    head.release();
     if (!filtered.equals(plain)) {
       filtered.flush();
     }

@@ -148,6 +148,10 @@ public final class TestGroup implements AutoCloseable {
     return ((GroupReplica) replica(node)).member().orElseThrow();
   }
 
+  public void beforeApplyAt(String node, Runnable action) {
+    notebook(node).beforeApply = action;
+  }
+
   Notebook notebook(String node) {
     return running.get(node).notebook();
   }

@@ -406,6 +406,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     trusted = false;
     watch.stop();
     machine.stop();
+    UpdaterStop.order(division);
     CacheEviction.stop(division);
     try (commitHint) {
       closeServer();

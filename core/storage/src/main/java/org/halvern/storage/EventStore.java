@@ -236,6 +236,8 @@ public final class EventStore implements AutoCloseable {
         state = state.withParts(state.waiting().without(partStamp), withdrawn);
         if (released) {
           head.noteRelease(partStamp, stamp);
+        } else {
+          head.losses.incrementAndGet();
         }
       }
       head.publish(state);
@@ -322,6 +324,7 @@ public final class EventStore implements AutoCloseable {
       head.publish(purge.apply(folder, options));
       head.lastRemoval = stamp;
       cache = new ReadCache(options.cacheBytes());
+      head.losses.addAndGet(purge.removed());
       return purge.removed();
     }
   }
@@ -342,13 +345,23 @@ public final class EventStore implements AutoCloseable {
     }
   }
 
-  /** Takes rows that are no events out of every version, as part of the last purge. */
-  public void purgeAlso(Function<NewestRows, NewestRows.Marks> chooser) {
+  /** Takes rows that are no events out of every version. */
+  public void purgeAlso(long stamp, Function<NewestRows, NewestRows.Marks> chooser) {
     synchronized (head) {
       try (NewestRows rows = newestRows()) {
-        head.publish(Purge.without(head.state(), chooser.apply(rows)::rowsIn));
+        NewestRows.Marks chosen = chooser.apply(rows);
+        if (!chosen.isEmpty()) {
+          head.publish(Purge.without(head.state().at(stamp), chosen::rowsIn));
+          head.lastRemoval = stamp;
+          head.losses.incrementAndGet();
+        }
       }
     }
+  }
+
+  /** While this number stays the same, no id loses its last row. Replicas differ in it. */
+  public long losses() {
+    return head.losses.get();
   }
 
   /**

@@ -6,17 +6,21 @@ import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -30,9 +34,12 @@ import org.halvern.storage.ids.IdLookup;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.RowSource;
+import org.halvern.storage.state.Stamps;
 import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.write.Purge;
 import org.halvern.storage.write.StandingRows;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -141,11 +148,12 @@ public final class NewestRows implements AutoCloseable {
       if (source instanceof Segment segment && segment.newestStamp() <= stamp) {
         continue;
       }
+      IntFunction<Event> events = source.events(0, patients);
       if (!of.forEachIn(
           layer,
           patients,
           row -> source.born(row) > stamp && standing.isStored(source, row),
-          row -> action.test(new Row(source.event(row, patients), source, row)))) {
+          row -> action.test(new Row(events.apply(row), source, row)))) {
         return;
       }
     }
@@ -201,19 +209,50 @@ public final class NewestRows implements AutoCloseable {
   /** Passes on those that are part of a correction which still waits. */
   public void scanWaiting(SourceRows of, Consumer<Row> action) {
     var standing = new StandingRows(pin.state);
-    scan(
-        of,
-        source -> row -> standing.stands(source, row) && !standing.isStored(source, row),
-        action);
+    if (!pin.state.waiting().equals(Stamps.NONE)) {
+      scan(
+          of,
+          source ->
+              row -> pin.state.waiting().contains(source.born(row)) && standing.stands(source, row),
+          action);
+    }
+  }
+
+  /** Passes on the stored rows of several sources, in the order of those sources' names. */
+  public void scanBySource(SourceRows of, Consumer<Row> action) {
+    var standing = new StandingRows(pin.state);
+    SortedMap<String, Map<RowSource, RoaringBitmap>> bySource = new TreeMap<>();
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      for (int row : of.in(layer, patients, row -> standing.isStored(source, row))) {
+        bySource
+            .computeIfAbsent(source.sourceOf(row), _ -> new LinkedHashMap<>())
+            .computeIfAbsent(source, _ -> new RoaringBitmap())
+            .add(row);
+      }
+    }
+    bySource.values().forEach(some -> some.forEach((source, rows) -> pass(source, rows, action)));
+  }
+
+  /** Passes on the ids of some patients' events, stored or waiting. */
+  public void forEachIdOf(RoaringBitmap somePatients, Consumer<String> action) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      Purge.rowsOf(somePatients, layer).stream()
+          .filter(row -> standing.stands(layer.source(), row))
+          .forEach(row -> action.accept(layer.source().id(row)));
+    }
   }
 
   private void scan(SourceRows of, Function<RowSource, IntPredicate> wanted, Consumer<Row> action) {
     for (Layer layer : pin.state.layers()) {
-      RowSource source = layer.source();
-      for (int row : of.in(layer, patients, wanted.apply(source))) {
-        action.accept(new Row(source.event(row, patients), source, row));
-      }
+      pass(layer.source(), of.in(layer, patients, wanted.apply(layer.source())), action);
     }
+  }
+
+  private void pass(RowSource source, RoaringBitmap rows, Consumer<Row> action) {
+    IntFunction<Event> events = source.events(rows.getCardinality(), patients);
+    rows.forEach((int row) -> action.accept(new Row(events.apply(row), source, row)));
   }
 
   /** Passes on the {@link Details#variant} of each live event of a source, but for some. */
@@ -442,6 +481,10 @@ public final class NewestRows implements AutoCloseable {
       return has(row.source, row.number);
     }
 
+    boolean isEmpty() {
+      return bits.isEmpty();
+    }
+
     public void addAll(Marks other) {
       other.bits.forEach(
           (source, words) -> {
@@ -468,10 +511,9 @@ public final class NewestRows implements AutoCloseable {
     }
 
     RoaringBitmap rowsIn(RowSource source) {
-      int size = bits.containsKey(source) ? sizeOf(source) : 0;
-      var rows = new RoaringBitmap();
-      IntStream.range(0, size).filter(row -> has(source, row)).forEach(rows::add);
-      return rows;
+      AtomicLongArray words = bits.getOrDefault(source, new AtomicLongArray(0));
+      return BitSetUtil.bitmapOf(
+          IntStream.range(0, words.length()).mapToLong(words::get).toArray());
     }
 
     private AtomicLongArray wordsOf(RowSource source) {

@@ -43,6 +43,9 @@ public final class PreparedBulk implements AutoCloseable {
 
   private static final int ROWS_PER_FEW = 4096;
 
+  /** Fewer are compared with a compaction's outputs in a moment. */
+  private static final int MANY_ROWS = 1 << 16;
+
   enum Adoption {
     /** Only gives the outcome. */
     TRIAL,
@@ -84,6 +87,9 @@ public final class PreparedBulk implements AutoCloseable {
       for (BulkManifest.Chunk files : manifest.chunks()) {
         files.patients().verify(folder.resolve(files.patients().name()), StoreFiles.PATIENTS);
         chunks.add(new PreparedChunk(Segment.borrow(folder, files.segment(), workFolder), files));
+      }
+      if (chunks.stream().mapToLong(chunk -> chunk.segment.rows).sum() > MANY_ROWS) {
+        onClose.add(maintenance.keepSegments());
       }
       // In this order, every other load is either pending or already in the state.
       earlier = pending.add(chunks.stream().map(chunk -> chunk.segment).toList());
@@ -275,6 +281,7 @@ public final class PreparedBulk implements AutoCloseable {
     head.publish(killed.plusSegments(added).mapLayers(admission::addKills));
     if (!removedRows.isEmpty()) {
       head.lastRemoval = stamp;
+      head.losses.incrementAndGet();
     }
     return Optional.of(new BatchOutcome.Applied(stored, removed));
   }

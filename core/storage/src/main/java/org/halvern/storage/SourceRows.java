@@ -1,5 +1,8 @@
 package org.halvern.storage;
 
+import com.google.common.base.Preconditions;
+import java.util.Collections;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.halvern.model.Details;
@@ -10,39 +13,66 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The rows of one source. They are chosen by what they hold, so every replica chooses the same.
+ * The rows of some sources. They are chosen by what they hold, so every replica chooses the same.
+ * Each unnamed file is a source, so an old site has thousands: choose them together, in one pass.
  *
- * @param stored the source that the rows name, which is empty for those that name none
+ * @param sources tests the source that a row names, which is empty if it names none
+ * @param tags if there are any, a row has one of these keys. That is found without decoding it
+ * @param variants null for all such rows
  * @param areRetractions whether only those count, which are found without a look at other rows
  * @param test null for all such rows; otherwise a pure function that any thread may call
  */
 public record SourceRows(
-    String stored,
-    Predicate<Details> variants,
+    Predicate<String> sources,
+    Set<String> tags,
+    @Nullable Predicate<Details> variants,
     boolean areRetractions,
     @Nullable Predicate<Event> test) {
-  @SuppressWarnings("UnnecessaryLambda") // It is recognized by its identity.
-  private static final Predicate<Details> ANY = _ -> true;
+  public static final SourceRows ALL = ofSources(_ -> true);
+
+  public static SourceRows ofSources(Predicate<String> sources) {
+    return new SourceRows(sources, Set.of(), null, false, null);
+  }
 
   public static SourceRows named(String source) {
-    return new SourceRows(source, ANY, false, null);
+    return ofSources(source::equals);
   }
 
   /** The rows that name no source, have no details, and pass the test. */
   public static SourceRows bare(Predicate<Event> test) {
-    return new SourceRows("", Details::isNone, false, test);
+    return named("").where(Details::isNone).passing(test);
   }
 
   /** Those of them whose {@link Details#variant} passes a test too. */
   public SourceRows where(Predicate<Details> more) {
-    return new SourceRows(stored, variants.and(more), areRetractions, test);
+    return new SourceRows(
+        sources, tags, variants == null ? more : variants.and(more), areRetractions, test);
+  }
+
+  /** Those that pass a test, for which their ids are read from the disk. */
+  public SourceRows passing(Predicate<Event> more) {
+    return new SourceRows(
+        sources, tags, variants, areRetractions, test == null ? more : test.and(more));
+  }
+
+  /** Those that have a tag with one of these keys. */
+  public SourceRows tagged(String... keys) {
+    Preconditions.checkState(tags.isEmpty(), "the rows are chosen by their tags already");
+    return new SourceRows(sources, Set.of(keys), variants, areRetractions, test);
   }
 
   public SourceRows retractions() {
-    return new SourceRows(stored, variants, true, test);
+    return new SourceRows(sources, tags, variants, true, test);
   }
 
-  /** The wanted rows of a layer that are of this source, whether or not they stand. */
+  /** Whether a row with this variant is among them, as far as that tells. */
+  public boolean accepts(Details variant) {
+    return sources.test(variant.source())
+        && (tags.isEmpty() || !Collections.disjoint(variant.tags().keySet(), tags))
+        && (variants == null || variants.test(variant));
+  }
+
+  /** The wanted rows of a layer that are among them, whether or not they stand. */
   public RoaringBitmap in(Layer layer, PatientTable patients, IntPredicate wanted) {
     var rows = new RoaringBitmap();
     var _ =
@@ -60,19 +90,9 @@ public record SourceRows(
   /** Passes them on until the action returns false, and says whether it never did. */
   boolean forEachIn(Layer layer, PatientTable patients, IntPredicate wanted, IntPredicate action) {
     RowSource source = layer.source();
-    if (!source.sources().contains(stored)) {
-      return true;
-    }
-    Predicate<Details> own = variant -> variant.source().equals(stored) && variants.test(variant);
     IntPredicate tested =
         row -> (test != null && !test.test(source.event(row, patients))) || action.test(row);
-    if (!areRetractions && variants.equals(ANY)) {
-      return source.forEachOf(stored, layer.rows(), wanted, tested);
-    }
-    return areRetractions
-        ? source.retractions(layer.rows()).stream()
-            .allMatch(
-                row -> !wanted.test(row) || !own.test(source.variant(row)) || tested.test(row))
-        : source.forEachWhere(own, layer.rows(), wanted, tested);
+    return source.sources().stream().noneMatch(sources)
+        || source.forEachOf(this, layer.rows(), wanted, tested);
   }
 }

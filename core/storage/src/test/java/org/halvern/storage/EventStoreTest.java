@@ -173,6 +173,7 @@ final class EventStoreTest {
             OPTIONS.segmentRows(),
             disk,
             () -> false,
+            () -> {},
             OPTIONS.mergeHeapBytes())
         .merge(store.head().state().segments());
     assertThat(Overlap.groups(store.head().state().segments()))

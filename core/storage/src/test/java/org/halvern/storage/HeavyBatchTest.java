@@ -93,6 +93,7 @@ final class HeavyBatchTest {
               OPTIONS.segmentRows(),
               store.maintenance(),
               () -> false,
+              () -> {},
               duringTheMerge)
           .merge(store.head().state().segments());
 

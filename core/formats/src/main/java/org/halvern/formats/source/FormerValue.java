@@ -10,9 +10,10 @@ import org.halvern.model.Event;
  * hashed into the row's id, which lies on disk, so it can only be asked for.
  */
 public record FormerValue(String id) implements ControlRow {
+  public static final String TAG = "former";
+
   private static final String SEPARATOR = "!<";
-  private static final ImmutableSortedMap<String, String> TAGS =
-      ImmutableSortedMap.of("former", "yes");
+  private static final ImmutableSortedMap<String, String> TAGS = ImmutableSortedMap.of(TAG, "yes");
 
   public static String rowIdOf(String id, String field, String value) {
     return id + SEPARATOR + RowIds.digits(RowIds.hash(id, field, value), Original.DIGEST_CHARS);

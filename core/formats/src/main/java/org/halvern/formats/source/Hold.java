@@ -13,7 +13,7 @@ import org.halvern.model.Event;
  * retraction with the event's revision, and belongs to that other holder.
  */
 public record Hold(String id, long revision, boolean hasEnded) implements ControlRow {
-  private static final String TAG = "holds";
+  public static final String TAG = "holds";
 
   private static final String BY_ID = "yes";
   private static final String ENDED = "no";

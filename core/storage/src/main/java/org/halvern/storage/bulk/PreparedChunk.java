@@ -84,12 +84,20 @@ public final class PreparedChunk {
     }
   }
 
-  /** Suspects the rows that a write or a compaction since the comparison may have affected. */
+  /** Compares it with the new segments, and suspects the rows that other changes may affect. */
   public void catchUp(StoreState state, List<Segment> changed, Set<RowSource> present) {
     suspectTails(state);
+    var standing = new StandingRows(state);
     for (Segment other : changed) {
       if (!segment.sharingNoId.contains(other.serial)) {
-        IdJoin.joinDirectly(segment, other, (row, _, itsRow) -> suspects.add(row));
+        IdJoin.joinDirectly(
+            segment,
+            other,
+            (row, _, itsRow) -> {
+              if (standing.stands(other, itsRow)) {
+                compare(row, other, itsRow, state);
+              }
+            });
       }
     }
     superseded.forEach(

@@ -36,6 +36,7 @@ public final class Compactor {
   private final int segmentRows;
   private final Disk disk;
   private final BooleanSupplier cancelled;
+  private final Runnable beforeInstall;
   private final LongSupplier mostHeapBytes;
 
   /** The free space where the store writes. */
@@ -52,7 +53,9 @@ public final class Compactor {
       int segmentRows,
       Disk disk,
       BooleanSupplier cancelled,
+      Runnable beforeInstall,
       LongSupplier mostHeapBytes) {
+    this.beforeInstall = beforeInstall;
     this.mostHeapBytes = mostHeapBytes;
     this.head = head;
     this.folder = folder;
@@ -110,6 +113,7 @@ public final class Compactor {
       try (var rewrite = new Rewrite(inputs, head.retention(), folder, segmentRows, cancelled)) {
         rewrite.limitHeapTo(mostHeapBytes);
         rewrite.copySegments(cuts);
+        beforeInstall.run();
         List<Segment> outputs = rewrite.install(head);
         rewrites.incrementAndGet();
         return outputs.stream().map(segment -> Layer.of(segment, Kills.NONE)).toList();

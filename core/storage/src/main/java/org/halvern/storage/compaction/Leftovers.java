@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.halvern.storage.SourceRows;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.read.EventFilter;
@@ -30,12 +31,8 @@ public final class Leftovers {
     }
     var standing = new StandingRows(StoreState.empty().withLayers(List.of(), List.of(layer)));
     LongPredicate settled = kill -> kill <= deadBy && retention.isFinal(kill, 0);
-    for (int row : layer.source().rowsWhere(of -> of.source().equals(source), layer.rows())) {
-      if (standing.hasKill(layer.source(), row, settled)) {
-        return true;
-      }
-    }
-    return false;
+    IntPredicate isDead = row -> standing.hasKill(layer.source(), row, settled);
+    return !layer.source().forEachOf(SourceRows.named(source), layer.rows(), isDead, _ -> false);
   }
 
   /**

@@ -37,6 +37,8 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(20);
+  private static final Duration WAIT_FOR_ADOPTIONS = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
 
   /** The spare half is for the log, and for other nodes that share the disk. */
   private static final int FREE_BYTES_PER_BYTE_REWRITTEN = 2;
@@ -54,6 +56,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
       new ScheduledThreadPoolExecutor(3, Thread.ofPlatform().name("store-", 1).daemon().factory());
   private final boolean background;
   private final AtomicInteger pauses = new AtomicInteger();
+  private final AtomicInteger awaitedAdoptions = new AtomicInteger();
   private volatile boolean closing;
   private volatile long lastBulkNanos = System.nanoTime();
   private long lastSweepNanos = System.nanoTime();
@@ -73,6 +76,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
             segmentRows,
             this,
             () -> closing || pauses.get() > 0,
+            this::awaitAdoptions,
             options.mergeHeapBytes());
     background = options.background();
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -98,6 +102,28 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     }
     pauses.incrementAndGet();
     return pauses::decrementAndGet;
+  }
+
+  /**
+   * Has finished merges wait until the result is run. A large load is compared with the segments
+   * ahead of its adoption, and would have to be compared with new ones while writes wait.
+   */
+  public Runnable keepSegments() {
+    if (!background) {
+      return () -> {};
+    }
+    awaitedAdoptions.incrementAndGet();
+    return awaitedAdoptions::decrementAndGet;
+  }
+
+  private void awaitAdoptions() {
+    long start = System.nanoTime();
+    while (awaitedAdoptions.get() > 0) {
+      if (closing || since(start).compareTo(WAIT_FOR_ADOPTIONS) > 0) {
+        throw new CancellationException();
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
+    }
   }
 
   /** Rewrites each layer that passes the test. Returns whether none passes afterwards. */

@@ -2,7 +2,6 @@ package org.halvern.storage.segment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.carrotsearch.hppc.predicates.IntIntPredicate;
 import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -10,12 +9,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
+import org.halvern.model.Event;
 import org.halvern.model.Texts;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.SourceRows;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.PackedColumn;
@@ -59,7 +61,9 @@ public final class Segment extends RowSource {
   static final int ROLLUPS_OMIT_KILLED = 8;
 
   private static final int LAST_WITH_OLD_DETAILS = 3;
-  private static final int VARIANTS_KEPT = 1 << 12;
+
+  /** Fewer do not repay the tables of a reader that remembers. */
+  private static final int MANY_ROWS = 1 << 12;
 
   public final FileRef ref;
   public final SegmentFile file;
@@ -302,6 +306,11 @@ public final class Segment extends RowSource {
         : new VariantReader(details, 1).variant(series.seriesOf(row), row);
   }
 
+  @Override
+  public String sourceOf(int row) {
+    return details == null ? "" : details.sourceOf(details.formAt(series.seriesOf(row), row));
+  }
+
   /** Their empty code sorts first. */
   @Override
   public RoaringBitmap retractions(int count) {
@@ -314,45 +323,35 @@ public final class Segment extends RowSource {
   }
 
   @Override
-  public boolean forEachWhere(
-      Predicate<Details> variants, int count, IntPredicate wanted, IntPredicate action) {
-    if (details == null) {
-      return !variants.test(Details.NONE) || super.forEachWhere(_ -> true, count, wanted, action);
+  public boolean forEachOf(SourceRows of, int count, IntPredicate wanted, IntPredicate action) {
+    if (details != null) {
+      return new ChosenRows(series, details, of).forEach(wanted, action);
     }
-    var reader = new VariantReader(details, VARIANTS_KEPT);
-    return forEachRow(
-        (number, row) ->
-            !wanted.test(row) || !variants.test(reader.variant(number, row)) || action.test(row));
+    int end = of.areRetractions() ? retractions(count).getCardinality() : count;
+    return !of.accepts(Details.NONE)
+        || IntStream.range(0, end).allMatch(row -> !wanted.test(row) || action.test(row));
   }
 
-  /** It decodes no tags. */
   @Override
-  public boolean forEachOf(String source, int count, IntPredicate wanted, IntPredicate action) {
-    if (details == null) {
-      return super.forEachOf(source, count, wanted, action);
-    }
-    int value = details.texts.values.find(source);
-    return forEachRow(
-        (number, row) ->
-            details.sourceAt(number, row) != value || !wanted.test(row) || action.test(row));
-  }
-
-  /** Passes on each series and row, until the action returns false. */
-  private boolean forEachRow(IntIntPredicate action) {
-    for (int number = 0; number < series.size(); number++) {
-      int end = series.firstRow(number + 1);
-      for (int row = series.firstRow(number); row < end; row++) {
-        if (!action.apply(number, row)) {
-          return false;
-        }
-      }
-    }
-    return true;
+  public IntFunction<Event> events(int count, PatientTable names) {
+    RowReader reader = count < MANY_ROWS ? RowReader.forOneRow(this) : RowReader.forManyRows(this);
+    return row -> event(row, id(row), reader.content(row), names);
   }
 
   @Override
   public int patient(int row) {
     return patients.get(row);
+  }
+
+  /** Adds the rows that are filed under a patient, by a search of each series. */
+  public void addRowsOf(int patient, RoaringBitmap found) {
+    int fromMoment = moments.firstOf(moments.slotAtOrAfter(patient));
+    int toMoment = moments.firstOf(moments.slotAtOrAfter(patient + 1));
+    for (int number = 0; number < series.size() && fromMoment < toMoment; number++) {
+      int end = series.firstRow(number + 1);
+      int first = postings.lowerBound(series.firstRow(number), end, fromMoment);
+      found.add((long) first, postings.lowerBound(first, end, toMoment));
+    }
   }
 
   /** Whether no code, unit, tag or visit has padding or accents apart. */

@@ -3,12 +3,13 @@ package org.halvern.storage.state;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.PatientTable;
+import org.halvern.storage.SourceRows;
 import org.halvern.storage.ids.EventId;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -49,7 +50,15 @@ public abstract class RowSource {
 
   /** For a caller that knows the id, which may take a read of the disk. */
   public Event event(int row, String id, PatientTable patients) {
-    Content content = content(row);
+    return event(row, id, content(row), patients);
+  }
+
+  /** Decodes so many rows, in their order, for less than {@link #event} costs. For one thread. */
+  public IntFunction<Event> events(int count, PatientTable patients) {
+    return row -> event(row, patients);
+  }
+
+  protected Event event(int row, String id, Content content, PatientTable patients) {
     String name = content.isRetraction() ? "" : patients.nameOf(content.patient());
     return content.toEvent(id, revision(row), name);
   }
@@ -58,41 +67,23 @@ public abstract class RowSource {
   public abstract RoaringBitmap retractions(int count);
 
   /**
-   * The rows, live or not, whose {@link Details#variant} passes a test.
+   * Passes on the wanted rows, live or not, that are among these but for their {@link
+   * SourceRows#test}. It goes on until the action returns false, and says whether it never did.
    *
    * @param count the {@link Layer#rows}
    */
-  public RoaringBitmap rowsWhere(Predicate<Details> variants, int count) {
-    var found = new RoaringBitmap();
-    var _ =
-        forEachWhere(
-            variants,
-            count,
-            _ -> true,
-            row -> {
-              found.add(row);
-              return true;
-            });
-    return found;
-  }
-
-  /**
-   * Passes on those of them that are wanted, until the action returns false, and says whether it
-   * never did. Only the variants of wanted rows are decoded, since a real data set has millions.
-   */
-  public boolean forEachWhere(
-      Predicate<Details> variants, int count, IntPredicate wanted, IntPredicate action) {
-    return IntStream.range(0, count)
-        .allMatch(row -> !wanted.test(row) || !variants.test(variant(row)) || action.test(row));
-  }
-
-  /** The same for the rows that name a source. */
-  public boolean forEachOf(String source, int count, IntPredicate wanted, IntPredicate action) {
-    return forEachWhere(variant -> variant.source().equals(source), count, wanted, action);
+  public boolean forEachOf(SourceRows of, int count, IntPredicate wanted, IntPredicate action) {
+    IntStream rows = of.areRetractions() ? retractions(count).stream() : IntStream.range(0, count);
+    return rows.allMatch(row -> !wanted.test(row) || !of.accepts(variant(row)) || action.test(row));
   }
 
   /** The row's {@link Details#variant}, which costs no read of the disk. */
   public abstract Details variant(int row);
+
+  /** The source that the row names. */
+  public String sourceOf(int row) {
+    return variant(row).source();
+  }
 
   /** The sources that its rows name, with "" for none, and perhaps more. */
   public abstract Set<String> sources();

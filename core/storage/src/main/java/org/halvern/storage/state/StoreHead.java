@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.halvern.model.Refusal;
@@ -30,6 +31,9 @@ public final class StoreHead {
 
   /** The stamp of the last removal since the store was opened. */
   public volatile long lastRemoval;
+
+  /** Counts the changes, since it was opened, that may have left an id with no standing row. */
+  public final AtomicLong losses = new AtomicLong();
 
   /** The size of each of the store's segments that the last checkpoint has too. */
   private volatile Map<FileRef, Long> savedBytes;

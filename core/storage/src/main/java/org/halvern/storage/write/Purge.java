@@ -31,6 +31,9 @@ public final class Purge {
   /** Every version sees a kill with this stamp, and every rewrite drops its row. */
   private static final long FROM_THE_START = 0;
 
+  /** Searching a series for one patient costs about as much as reading so many rows. */
+  private static final int ROWS_PER_SEARCH = 32;
+
   private final StoreState state;
   private final StandingRows standing;
   private final Map<RowSource, RoaringBitmap> rows = new ConcurrentHashMap<>();
@@ -53,16 +56,21 @@ public final class Purge {
     return layer.kills().hasMassAt(FROM_THE_START);
   }
 
-  private static RoaringBitmap rowsOf(RoaringBitmap patients, Layer layer) {
+  /** The patients' events in a layer, live or not, that no purge has taken. */
+  public static RoaringBitmap rowsOf(RoaringBitmap patients, Layer layer) {
     var found = new RoaringBitmap();
     RowSource source = layer.source();
     if (source instanceof Segment segment
         && !patients.intersects(segment.firstPatient, segment.lastPatient + 1L)) {
       return found;
-    }
-    for (int row = 0; row < layer.rows(); row++) {
-      if (patients.contains(source.patient(row))) {
-        found.add(row);
+    } else if (source instanceof Segment segment
+        && patients.getLongCardinality() * segment.series.size() * ROWS_PER_SEARCH < segment.rows) {
+      patients.forEach((int patient) -> segment.addRowsOf(patient, found));
+    } else {
+      for (int row = 0; row < layer.rows(); row++) {
+        if (patients.contains(source.patient(row))) {
+          found.add(row);
+        }
       }
     }
     found.andNot(source.retractions(layer.rows()));

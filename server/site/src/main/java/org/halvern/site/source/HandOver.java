@@ -1,6 +1,5 @@
 package org.halvern.site.source;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,19 +38,17 @@ public final class HandOver {
   public void make(NewestRows stored, Predicate<Row> goes, Consumer<Event> add) {
     NewestRows.Marks given = stored.new Marks();
     try (NewestRows.Finder finder = stored.new Finder()) {
-      for (String holder : Iterables.concat(List.of(OVER_HTTP), stored.sources())) {
-        stored.scan(
-            holdsOf(holder),
-            stored.new Marks(),
-            _ -> true,
-            hold ->
-                heldBy(hold, finder)
-                    .filter(row -> !goes.test(hold) && goes.test(row) && given.add(row))
-                    .ifPresent(row -> add.accept(give(row.event(), holder))));
-      }
+      // Of several holders, the first by name gets it.
+      stored.scanBySource(
+          SourceRows.ALL.retractions().tagged(Hold.TAG),
+          hold ->
+              heldBy(hold, finder)
+                  .filter(row -> !goes.test(hold) && goes.test(row) && given.add(row))
+                  .map(row -> give(row.event(), hold.event().details().source()))
+                  .ifPresent(add));
       // Whether such an event stays depends on whether the correction is completed.
       stored.scanWaiting(
-          holdsOf(OVER_HTTP),
+          SourceRows.named(OVER_HTTP).retractions().tagged(Hold.TAG),
           hold -> {
             if (heldBy(hold, finder).filter(goes).isPresent()) {
               throw new Refusal(
@@ -74,10 +71,6 @@ public final class HandOver {
             add.accept(give(row.event(), SourceNames.SPARED_OF_LEGACY));
           }
         });
-  }
-
-  private static SourceRows holdsOf(String holder) {
-    return SourceRows.named(holder).retractions().where(Hold::mayBeOne);
   }
 
   private static Optional<Row> heldBy(Row row, NewestRows.Finder finder) {

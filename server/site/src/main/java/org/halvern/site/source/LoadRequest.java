@@ -3,6 +3,8 @@ package org.halvern.site.source;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.KeptRows;
@@ -323,14 +325,19 @@ public final class LoadRequest {
             && otherDataSetsIn(stored).isEmpty();
   }
 
-  /** The other sources that may have a data set's events, as a file of its export has too. */
-  List<SourceRows> otherDataSetsIn(NewestRows stored) {
-    return stored.sources().stream()
-        .filter(other -> !other.equals(name) && !other.equals(order.insteadOf()))
-        .filter(other -> SourceNames.shown(other).equals(other))
-        .map(other -> SourceRows.named(other).where(row -> !Differences.tableOf(row).isEmpty()))
-        .filter(stored::mayHave)
-        .toList();
+  /** The events of other data sets, as a file of an export has too, if there may be any. */
+  Optional<SourceRows> otherDataSetsIn(NewestRows stored) {
+    Predicate<String> isOther =
+        other ->
+            !other.isEmpty()
+                && !other.equals(name)
+                && !other.equals(order.insteadOf())
+                && SourceNames.shown(other).equals(other);
+    return Optional.of(
+            SourceRows.ofSources(isOther)
+                .tagged(Declared.TABLE_TAG)
+                .where(row -> !Differences.tableOf(row).isEmpty()))
+        .filter(stored::mayHave);
   }
 
   /** Whether its events take the place of the source's, for all patients or for those listed. */

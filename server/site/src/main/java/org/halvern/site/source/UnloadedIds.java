@@ -58,11 +58,9 @@ public record UnloadedIds(NewestRows stored, List<String> emptied) {
         emptied.stream()
             .map(
                 name ->
-                    new SourceRows(
-                        name,
-                        row -> Differences.tableOf(row).isEmpty(),
-                        false,
-                        UnloadedIds::namesRowOfFile));
+                    SourceRows.named(name)
+                        .where(row -> Differences.tableOf(row).isEmpty())
+                        .passing(UnloadedIds::namesRowOfFile));
     return LostIds.newBuilder()
         .setOfDataSets(!leaves)
         .setOfFiles(emptied.contains(SourceNames.LEGACY) || ofFiles.anyMatch(stored::mayHave))

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -112,7 +113,7 @@ final class VisitNumbers implements Closeable {
     if (!request.isDataSet()) {
       return load;
     }
-    List<SourceRows> others = request.otherDataSetsIn(stored);
+    Optional<SourceRows> others = request.otherDataSetsIn(stored);
     // What was parted from a source that has gone keeps its id.
     if (others.isEmpty()
         && !(request.holdsRows() && request.followsUnload())
@@ -129,7 +130,7 @@ final class VisitNumbers implements Closeable {
     sent.finish();
     addStoredPatients();
     scanOwn(withVisits, this::noteOwn);
-    others.forEach(source -> scan(source, withVisits, VisitNumbers::noteOther));
+    others.ifPresent(rows -> scan(rows, withVisits, VisitNumbers::noteOther));
     try (NewestRows.Finder finder = stored.new Finder()) {
       for (var visit : visits.values()) {
         noteCorrections(visit.value, finder);
@@ -357,13 +358,11 @@ final class VisitNumbers implements Closeable {
     if (stillParted.isEmpty()) {
       return;
     }
-    for (String source : Sets.union(stored.sources(), Set.of(""))) {
-      stored.scan(
-          SourceRows.named(source).where(row -> Differences.tableOf(row).isEmpty()),
-          stored.new Marks(),
-          withVisits::contains,
-          row -> stopIfLeftBehind(row.event(), stillParted));
-    }
+    stored.scan(
+        SourceRows.ALL.where(row -> Differences.tableOf(row).isEmpty()),
+        stored.new Marks(),
+        withVisits::contains,
+        row -> stopIfLeftBehind(row.event(), stillParted));
   }
 
   private void stopIfLeftBehind(Event event, LongObjectHashMap<String> stillParted) {

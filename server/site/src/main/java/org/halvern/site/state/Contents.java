@@ -63,6 +63,7 @@ public final class Contents {
   private final FinishedChanges finished;
   private final StagedLoads loads;
   private final WriteApplier writes;
+  private final OrphanedRows orphans;
   private final EarlierDataSets earlierDataSets = new EarlierDataSets(this);
 
   /** It rises only with the entries', since a sibling of the last release may copy a checkpoint. */
@@ -83,6 +84,7 @@ public final class Contents {
       throws IOException {
     this.folder = folder;
     this.store = store;
+    this.orphans = new OrphanedRows(store);
     this.facts = new Facts(saved, store.patients());
     this.sources = new Sources(saved.getSources());
     this.finished = new FinishedChanges(sources, saved.getFinished());
@@ -424,7 +426,7 @@ public final class Contents {
       facts.countChanged(
           store.purge(stamp, RoaringBitmap.bitmapOf(Ints.toArray(purge.getPatientsList()))));
       if (takesHolds) {
-        store.purgeAlso(RepeatedEvents::holdsOfNothing);
+        orphans.purge(stamp, expiredBefore);
       }
     }
     for (MergedAway merged : purge.getMergedAwayList()) {

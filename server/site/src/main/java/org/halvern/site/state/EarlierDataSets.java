@@ -62,10 +62,8 @@ public final class EarlierDataSets {
   }
 
   private static SourceRows dataSetOf(String source) {
-    return new SourceRows(
-        source,
-        variant -> variant.tags().containsKey(Declared.TABLE_TAG),
-        /* areRetractions= */ false,
-        event -> event.revision() == 1 && CorrectedIds.mayBeOfDataSet(event.id()));
+    return SourceRows.named(source)
+        .tagged(Declared.TABLE_TAG)
+        .passing(event -> event.revision() == 1 && CorrectedIds.mayBeOfDataSet(event.id()));
   }
 }

@@ -169,7 +169,7 @@ public final class KeptMerges {
   /** What the rows of these sources name, and their corrections. */
   public static List<String> storedNamesOf(Stream<String> sources) {
     return sources
-        .flatMap(name -> Stream.of(Sources.rowsOf(name).stored(), SourceNames.correctionsOf(name)))
+        .flatMap(name -> Stream.of(Sources.storedNameOf(name), SourceNames.correctionsOf(name)))
         .toList();
   }
 

@@ -1,15 +1,11 @@
 package org.halvern.site.state;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.halvern.formats.source.ControlRow;
-import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -18,8 +14,6 @@ import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
-import org.halvern.storage.PreparedBulk;
-import org.halvern.storage.SourceRows;
 
 /**
  * The events of a write that a source has stored already.
@@ -28,6 +22,9 @@ import org.halvern.storage.SourceRows;
  * @param sources those that had the events first
  */
 record RepeatedEvents(List<Event> holds, Set<String> sources) {
+  /** The store writes its tail out between batches, so that millions fit in any heap. */
+  private static final int HOLDS_PER_BATCH = 1 << 14;
+
   /**
    * Finds the holders' rows that a write is due.
    *
@@ -56,57 +53,49 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
   }
 
   /**
-   * Likewise for the events that came after an extract was compared, and that it has now revised.
-   * Sending it again instead might never end beside a steady feed.
+   * Stores those of the events that came after an extract was compared, and that it has now
+   * revised. Sending it again instead might never end beside a steady feed.
    *
+   * @param revising passes on the extract's events that may have taken such a one's place
    * @param before finds the rows as they were before its adoption
+   * @return the sources whose events have gained a holder
    */
-  static RepeatedEvents revisedBy(
-      PreparedBulk extract, SourceChange change, NewestRows.Finder before, EventStore store) {
+  static Set<String> holdRevised(
+      long stamp,
+      Consumer<Consumer<Event>> revising,
+      SourceChange change,
+      NewestRows.Finder before,
+      EventStore store) {
     var found = new RepeatedEvents(new ArrayList<>(), new TreeSet<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder now = stored.new Finder()) {
-      extract.forEachRevising(
-          store.patients(),
-          sent ->
-              before
-                  .find(sent.id())
-                  .map(Row::event)
-                  .filter(first -> first.revision() < sent.revision() && !goes(first, change))
-                  .flatMap(first -> Hold.ofRevised(first, sent))
-                  .filter(hold -> isLacking(hold, now))
-                  .ifPresent(
-                      hold -> {
-                        found.holds.add(hold);
-                        found.sources.add(sent.details().source());
-                      }));
+      revising.accept(
+          sent -> {
+            before
+                .find(sent.id())
+                .map(Row::event)
+                .filter(first -> first.revision() < sent.revision() && !goes(first, change))
+                .flatMap(first -> Hold.ofRevised(first, sent))
+                .filter(hold -> isLacking(hold, now))
+                .ifPresent(
+                    hold -> {
+                      found.holds.add(hold);
+                      found.sources.add(sent.details().source());
+                    });
+            if (found.holds.size() == HOLDS_PER_BATCH) {
+              found.storeHolds(stamp, store);
+            }
+          });
     }
-    found.holds.sort(Comparator.comparing(Event::id));
-    return found;
+    found.storeHolds(stamp, store);
+    return found.sources;
   }
 
-  /**
-   * The holders' rows and former values of the events that a purge took. They would speak of the
-   * next one with such an id.
-   */
-  static NewestRows.Marks holdsOfNothing(NewestRows stored) {
-    NewestRows.Marks found = stored.new Marks();
-    try (NewestRows.Finder finder = stored.new Finder()) {
-      Consumer<Row> check =
-          row ->
-              ControlRow.in(row.event())
-                  .filter(hold -> finder.findWithWaiting(hold.id()).isEmpty())
-                  .ifPresent(_ -> found.add(row));
-      for (String holder : Iterables.concat(List.of(""), stored.sources())) {
-        SourceRows holds =
-            SourceRows.named(holder)
-                .retractions()
-                .where(row -> Hold.mayBeOne(row) || FormerValue.isIn(row));
-        stored.scan(holds, stored.new Marks(), _ -> true, check);
-        stored.scanWaiting(holds, check);
-      }
+  private void storeHolds(long stamp, EventStore store) {
+    if (!holds.isEmpty()) {
+      var _ = store.apply(stamp, holds);
+      holds.clear();
     }
-    return found;
   }
 
   private static boolean goes(Event row, SourceChange change) {

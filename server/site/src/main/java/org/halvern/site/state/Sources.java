@@ -49,6 +49,11 @@ public final class Sources {
         : SourceRows.named(source);
   }
 
+  /** What the source's rows name. */
+  public static String storedNameOf(String source) {
+    return source.equals(SourceNames.LEGACY) ? "" : source;
+  }
+
   static Removal removalOf(SourceChange change) {
     List<String> whole = change.getListsLegacy() ? List.of() : change.getEmptiedList();
     return new Removal(

@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -414,11 +415,9 @@ public final class StagedLoads {
       if (change.getHoldsRepeats()
           && change.getHoldsRevised()
           && outcome.orElse(null) instanceof BatchOutcome.Applied) {
-        RepeatedEvents revised = RepeatedEvents.revisedBy(bulk, change, finder, store);
-        if (!revised.holds().isEmpty()) {
-          var _ = store.apply(stamp, revised.holds());
-          sources.noteHeld(stamp, revised.sources());
-        }
+        Consumer<Consumer<Event>> revising =
+            action -> bulk.forEachRevising(store.patients(), action);
+        sources.noteHeld(stamp, RepeatedEvents.holdRevised(stamp, revising, change, finder, store));
       }
       return outcome;
     }

@@ -122,7 +122,7 @@ public final class Eraser {
   private boolean eraseRows(Contents contents, long through) {
     for (Map.Entry<String, Source> source : contents.sources().all().entrySet()) {
       long deadBy = Sources.lastEmptiedBy(source.getValue(), through);
-      String stored = Sources.rowsOf(source.getKey()).stored();
+      String stored = Sources.storedNameOf(source.getKey());
       if (deadBy > rowsErasedThrough && !contents.store().erase(stored, deadBy)) {
         return false;
       }

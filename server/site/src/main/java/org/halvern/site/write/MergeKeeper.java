@@ -132,10 +132,10 @@ public final class MergeKeeper {
   /** Rows that only older versions have count too. */
   private boolean mayHaveResources() {
     try (NewestRows rows = state.contents().store().newestRows()) {
-      return rows.sources().stream()
-          .map(SourceRows::named)
-          .map(all -> all.where(row -> "Patient".equals(row.tags().get(Declared.TABLE_TAG))))
-          .anyMatch(rows::mayHave);
+      return rows.mayHave(
+          SourceRows.ofSources(name -> !name.isEmpty())
+              .tagged(Declared.TABLE_TAG)
+              .where(row -> "Patient".equals(row.tags().get(Declared.TABLE_TAG))));
     }
   }
 

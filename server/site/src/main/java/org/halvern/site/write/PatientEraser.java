@@ -64,6 +64,8 @@ public final class PatientEraser {
   }
 
   private void erase(Contents contents) {
+    // This fails while an earlier purge is unapplied, so slow ones never pile up in the log.
+    log.apply(SiteLog.nothing());
     long through = contents.progress().position();
     Withdrawals list = keeper.catchUp();
     if (isRecoveringAtLedger()) {

@@ -42,8 +42,12 @@ abstract class AppliedEntries {
 
   @BeforeEach
   void start() throws IOException {
-    state = new SiteState(folder.resolve("scratch"), OPTIONS, _ -> {});
+    state = new SiteState(folder.resolve("scratch"), options(), _ -> {});
     state.restore(folder, Mark.START);
+  }
+
+  StoreOptions options() {
+    return OPTIONS;
   }
 
   @AfterEach
@@ -66,7 +70,7 @@ abstract class AppliedEntries {
         new BulkWriter(
             upload,
             names -> names.stream().mapToInt(state.contents().store().patients()::number).toArray(),
-            OPTIONS)) {
+            options())) {
       content.accept(bulk);
       bulk.finish();
     }

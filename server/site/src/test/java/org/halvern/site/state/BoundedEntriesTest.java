@@ -1,0 +1,139 @@
+package org.halvern.site.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.site.Events.event;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.formats.source.Hold;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+import org.halvern.model.Withdrawals;
+import org.halvern.site.proto.Command;
+import org.halvern.site.proto.PurgePatients;
+import org.halvern.site.proto.SourceChange;
+import org.halvern.site.proto.Verdict;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.StoreOptions;
+import org.junit.jupiter.api.Test;
+
+/** What applying an entry costs. The heap that it allocates stands for its work, with no clock. */
+class BoundedEntriesTest extends AppliedEntries {
+  private static final int OF_LAST_RELEASE = Commands.SEVENTH_FORMAT;
+
+  @Override
+  StoreOptions options() {
+    return new StoreOptions(16_000, 1 << 20, 1 << 20, false);
+  }
+
+  @Test
+  void anOldPurgeReadsTheRetractionsOnceAndNotOnceForEachFile() throws IOException {
+    List<Event> retractions =
+        IntStream.range(0, 20_000)
+            .mapToObj(
+                n -> Event.retraction("r" + n, 2).with(Details.NONE.withSource("f" + n % 200)))
+            .toList();
+    load(retractions);
+    load(events(1000, 1, "lab"));
+
+    assertThat(bytesFor(OF_LAST_RELEASE, purgeOf("p1"))).isLessThan(20L << 20);
+  }
+
+  @Test
+  void theRepeatsOfAPurgeThatAStuckSiteLoggedAreQuick() throws IOException {
+    List<Event> events = events(20_000, 1, "lab");
+    load(events);
+    load(events.stream().map(event -> Hold.of(event.with(Details.NONE))).toList());
+    Command.Builder purge = purgeOf("p1");
+    long first = bytesFor(OF_LAST_RELEASE, purge);
+    apply(OF_LAST_RELEASE, purge);
+    Event orphan = Hold.of(event("unknown", 1, "p2"));
+    apply(writes(write(event("fed", 1, "p2"), orphan)));
+
+    assertThat(bytesFor(OF_LAST_RELEASE, purge)).isLessThan(first / 10);
+    assertThat(isStored(orphan)).isFalse();
+    assertThat(isStored(Hold.of(event("e1", 1, "p1")))).isFalse();
+    assertThat(isStored(Hold.of(event("e2", 1, "p2")))).isTrue();
+  }
+
+  @Test
+  void aPurgeThatTakesNoRowStillFindsTheHoldsOfWhatWasUnloadedSince() throws IOException {
+    load(events(10, 1, "lab"));
+    apply(writes(write(event("e2", 1, "p2"))));
+    Command.Builder purge = purgeOf("p1");
+    apply(OF_LAST_RELEASE, purge);
+    stage(2, SourceChange.newBuilder().addEmptied("lab").setComparedAt(position).build(), _ -> {});
+    assertThat(adopt(2).getRemoved()).isPositive();
+    assertThat(isStored(Hold.of(event("e2", 1, "p2")))).isTrue();
+
+    apply(OF_LAST_RELEASE, purge);
+
+    assertThat(isStored(Hold.of(event("e2", 1, "p2")))).isFalse();
+  }
+
+  @Test
+  void anOldExtractThatRevisesALaterFileKeepsFewOfItsHoldsOnTheHeap() throws IOException {
+    List<Event> older = events(120_000, 1, "lab");
+    stageExtract(events(older.size(), 2, "ehr"));
+    load(older);
+
+    assertThat(apply(OF_LAST_RELEASE, Command.newBuilder().setAdoptLoad(2)).getFirst().getStored())
+        .isEqualTo(older.size());
+
+    assertThat(state.contents().store().stats().tailRows()).isLessThan(older.size() * 3L / 4);
+    assertThat(List.of(older.getFirst(), older.getLast())).allMatch(row -> isStored(Hold.of(row)));
+    assertThat(state.contents().sources().get("ehr").getHeldAt()).isEqualTo(position);
+  }
+
+  private void stageExtract(List<Event> events) throws IOException {
+    SourceChange.Builder change =
+        SourceChange.newBuilder().setSource("ehr").setHoldsRepeats(true).setHoldsRevised(true);
+    stage(2, change.setComparedAt(position).build(), bulk -> events.forEach(bulk::add));
+    state.contents().loads().whenPrepared(2).join();
+  }
+
+  private static List<Event> events(int count, int revision, String source) {
+    Details details = Details.NONE.withSource(source);
+    return IntStream.range(0, count)
+        .mapToObj(n -> event("e" + n, revision, "p" + n % 100).with(details))
+        .toList();
+  }
+
+  private void load(List<Event> events) throws IOException {
+    SourceChange change = SourceChange.newBuilder().setComparedAt(position).build();
+    stage(1, change, bulk -> events.forEach(bulk::add));
+    assertThat(adopt(1).getStored()).isEqualTo(events.size());
+  }
+
+  private Verdict adopt(long loadId) throws IOException {
+    return apply(Command.newBuilder().setAdoptLoad(loadId)).getFirst();
+  }
+
+  private Command.Builder purgeOf(String patient) throws IOException {
+    var keys = ByteBuffer.wrap(Withdrawals.keysOf(List.of(patient)));
+    for (byte[] piece : Withdrawals.of(keys, Withdrawals.Order.ERASE, 1).encodeInPieces(1 << 20)) {
+      apply(Command.newBuilder().setWithdrawals(ByteString.copyFrom(piece)));
+    }
+    int number = state.contents().store().patients().numberOf(patient);
+    return Command.newBuilder().setPurge(PurgePatients.newBuilder().addPatients(number));
+  }
+
+  private long bytesFor(int format, Command.Builder command) throws IOException {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    apply(format, command);
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+
+  private boolean isStored(Event row) {
+    try (NewestRows rows = state.contents().store().newestRows();
+        NewestRows.Finder finder = rows.new Finder()) {
+      return finder.find(row.id()).isPresent();
+    }
+  }
+}

@@ -1,5 +1,7 @@
 package org.halvern.storage;
 
+import org.halvern.storage.bulk.LateRows;
+import java.util.SortedSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -251,10 +253,27 @@ public final class EventStore implements AutoCloseable {
 
   /** Likewise, for a load that removes rows first. */
   public PreparedBulk prepare(Path bulkFolder, Removal removal) {
+    return prepare(bulkFolder, removal, Long.MAX_VALUE);
+  }
+
+  /** Likewise, for one that its sender compared with all up to a stamp: see {@link #lateIdsOf}. */
+  public PreparedBulk prepare(Path bulkFolder, Removal removal, long comparedAt) {
     maintenance.noteBulkLoad();
     var removedRows = new PreparedRemoval(removal, patients);
+    var late = new LateRows(comparedAt);
     return new PreparedBulk(
-        bulkFolder, removedRows, folder, head, idGroups, pendingSegments, maintenance);
+        bulkFolder, removedRows, late, folder, head, idGroups, pendingSegments, maintenance);
+  }
+
+  /**
+   * The load's ids that have been written since its sender compared it, and still stand. It is empty
+   * if they are more than so many. All replicas agree, unless the stamp of that comparison has
+   * expired.
+   */
+  public Optional<SortedSet<String>> lateIdsOf(PreparedBulk bulk, int most) {
+    try (StoreHead.Pin pin = head.pin()) {
+      return bulk.lateIdsIn(pin.state, most);
+    }
   }
 
   /**

@@ -209,12 +209,15 @@ public final class NewestRows implements AutoCloseable {
   /** Passes on those that are part of a correction which still waits. */
   public void scanWaiting(SourceRows of, Consumer<Row> action) {
     var standing = new StandingRows(pin.state);
-    if (!pin.state.waiting().equals(Stamps.NONE)) {
-      scan(
-          of,
-          source ->
-              row -> pin.state.waiting().contains(source.born(row)) && standing.stands(source, row),
-          action);
+    Stamps waiting = pin.state.waiting();
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      if (!(source instanceof Segment segment)
+          || waiting.anyBetween(segment.oldestStamp(), segment.newestStamp())) {
+        IntPredicate waits =
+            row -> waiting.contains(source.born(row)) && standing.stands(source, row);
+        pass(source, of.in(layer, patients, waits), action);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.halvern.storage;
 
+import org.halvern.storage.bulk.LateRows;
+import java.util.SortedSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,7 @@ public final class PreparedBulk implements AutoCloseable {
 
   private final Path folder;
   private final PreparedRemoval removal;
+  private final LateRows late;
   private final List<Runnable> onClose = new ArrayList<>();
   private final List<PreparedChunk> chunks = new ArrayList<>();
   private final PendingSegments pending;
@@ -67,6 +70,7 @@ public final class PreparedBulk implements AutoCloseable {
   PreparedBulk(
       Path folder,
       PreparedRemoval removal,
+      LateRows late,
       Path workFolder,
       StoreHead head,
       IdGroups groups,
@@ -74,6 +78,7 @@ public final class PreparedBulk implements AutoCloseable {
       Maintenance maintenance) {
     this.folder = folder;
     this.removal = removal;
+    this.late = late;
     this.pending = pending;
     List<Segment> earlier = List.of();
     try {
@@ -99,7 +104,7 @@ public final class PreparedBulk implements AutoCloseable {
         removal.search(pin.state, groups);
         StoreState cleared = kill(pin.state, removal.rowsRemovedAfter(pin.state), NOT_YET);
         for (PreparedChunk chunk : chunks) {
-          chunk.compareWith(cleared, earlier, groups);
+          chunk.compareWith(cleared, earlier, groups, late);
         }
         // Only adoption decides, but the rows that are found stale now need no judging then.
         var _ = judge(new RevisionRules(cleared, RevisionEdition.CURRENT), comparedAt);
@@ -115,6 +120,11 @@ public final class PreparedBulk implements AutoCloseable {
   /** Whether the id is among those that the load lists for removal. */
   public synchronized boolean listsForRemoval(String id) {
     return removal.lists(id);
+  }
+
+  synchronized Optional<SortedSet<String>> lateIdsIn(StoreState state, int most) {
+    List<Segment> segments = chunks.stream().map(chunk -> chunk.segment).toList();
+    return late.idsIn(state, segments, comparedWith, most);
   }
 
   /** Whether both have an id among their rows, or those that they list for removal. */

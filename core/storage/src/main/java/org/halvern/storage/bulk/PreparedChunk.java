@@ -41,7 +41,7 @@ public final class PreparedChunk {
   }
 
   /** Also notes which of the other loads' segments it has no id in common with. */
-  public void compareWith(StoreState state, List<Segment> pending, IdGroups groups) {
+  public void compareWith(StoreState state, List<Segment> pending, IdGroups groups, LateRows late) {
     Set<Segment> stored = Set.copyOf(state.segmentFiles());
     var standing = new StandingRows(state);
     Set<Segment> sharingNoId = new HashSet<>(pending);
@@ -53,6 +53,9 @@ public final class PreparedChunk {
         groups,
         (row, other, itsRow) -> {
           sharingNoId.remove(other);
+          if (stored.contains(other)) {
+            late.note(other, itsRow);
+          }
           if (stored.contains(other) && standing.stands(other, itsRow)) {
             compare(row, other, itsRow, state);
           }

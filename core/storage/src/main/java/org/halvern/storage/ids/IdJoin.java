@@ -1,5 +1,6 @@
 package org.halvern.storage.ids;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import org.halvern.model.Background;
 import org.halvern.storage.codec.KeyIndex;
@@ -41,13 +42,18 @@ public final class IdJoin {
 
   /** Joins two segments by looking the smaller one's keys up in the larger. */
   public static void joinDirectly(Segment added, Segment stored, Match match) {
+    joinWhile(() -> true, added, stored, match);
+  }
+
+  /** Likewise, but gives up soon after no more matches are wanted. */
+  public static void joinWhile(BooleanSupplier wanted, Segment added, Segment stored, Match match) {
     boolean swap = stored.rows < added.rows;
     Segment smaller = swap ? stored : added;
     var matches = new KeyMatches(added, stored, match);
     KeyIndex larger = (swap ? added : stored).idIndex;
     int readings = smaller.idIndex.readingsOfAKey(larger.lackingBits());
     KeyIndex.Scan scan = smaller.idIndex.new Scan();
-    for (int count = scan.next(); count > 0; count = scan.next()) {
+    for (int count = scan.next(); count > 0 && wanted.getAsBoolean(); count = scan.next()) {
       for (int i = 0; i < count; i++) {
         int row = KeyIndex.rowOf(scan.entries()[i]);
         for (int reading = 0; reading < readings; reading++) {

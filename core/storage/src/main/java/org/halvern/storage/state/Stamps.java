@@ -66,7 +66,7 @@ public final class Stamps {
   }
 
   /** Whether a stamp lies in [oldest, newest]. */
-  boolean anyBetween(long oldest, long newest) {
+  public boolean anyBetween(long oldest, long newest) {
     int found = Arrays.binarySearch(sorted, oldest);
     int next = found >= 0 ? found : -found - 1;
     return next < sorted.length && sorted[next] <= newest;

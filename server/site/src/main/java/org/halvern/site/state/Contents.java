@@ -69,6 +69,9 @@ public final class Contents {
   /** It rises only with the entries', since a sibling of the last release may copy a checkpoint. */
   private int checkpointFormat;
 
+  /** That of the entry which is being applied. */
+  private int entryFormat;
+
   private volatile long expiredBefore;
   private volatile SiteReport progress;
   private volatile SiteReport reportable;
@@ -294,6 +297,8 @@ public final class Contents {
     }
     boolean keepsErasedOut = command.getFormat() > Commands.FIFTH_FORMAT;
     store.judgeBy(keepsErasedOut ? RevisionEdition.CURRENT : RevisionEdition.FIRST);
+    entryFormat = command.getFormat();
+    loads.judgeBy(entryFormat);
     Withdrawals keptOut = keepsErasedOut ? withdrawals().list() : Withdrawals.NONE;
     List<Verdict> verdicts = new ArrayList<>();
     Optional<SourcesState> beforeLoad =

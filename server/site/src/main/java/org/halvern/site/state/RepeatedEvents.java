@@ -1,5 +1,7 @@
 package org.halvern.site.state;
 
+import org.halvern.storage.PreparedBulk;
+import java.util.SortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -56,20 +58,21 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
    * Stores those of the events that came after an extract was compared, and that it has now
    * revised. Sending it again instead might never end beside a steady feed.
    *
-   * @param revising passes on the extract's events that may have taken such a one's place
+   * @param lateIds those of all such events, if they are known. Otherwise it looks at each revision
    * @param before finds the rows as they were before its adoption
    * @return the sources whose events have gained a holder
    */
   static Set<String> holdRevised(
       long stamp,
-      Consumer<Consumer<Event>> revising,
+      PreparedBulk extract,
+      Optional<SortedSet<String>> lateIds,
       SourceChange change,
       NewestRows.Finder before,
       EventStore store) {
     var found = new RepeatedEvents(new ArrayList<>(), new TreeSet<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder now = stored.new Finder()) {
-      revising.accept(
+      Consumer<Event> check =
           sent -> {
             before
                 .find(sent.id())
@@ -85,7 +88,10 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
             if (found.holds.size() == HOLDS_PER_BATCH) {
               found.storeHolds(stamp, store);
             }
-          });
+          };
+      lateIds.ifPresentOrElse(
+          ids -> ids.forEach(id -> now.find(id).map(Row::event).ifPresent(check)),
+          () -> extract.forEachRevising(store.patients(), check));
     }
     found.storeHolds(stamp, store);
     return found.sources;

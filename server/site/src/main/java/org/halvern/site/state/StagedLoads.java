@@ -1,5 +1,6 @@
 package org.halvern.site.state;
 
+import java.util.SortedSet;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,9 @@ public final class StagedLoads {
 
   static final String NOT_STAGED = "the load is no longer staged";
 
+  /** As many as a write may have, since adoption judges each of them while writes wait. */
+  static final int MOST_LATE_IDS = 100_000;
+
   private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {
     boolean isPledged() {
       return load.getPledgedAt() > 0;
@@ -80,6 +84,8 @@ public final class StagedLoads {
   private final Map<Long, Staged> staged = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor preparers;
   private final Background background;
+
+  private int format;
 
   /** The log may be among those who wait for a load, so meanwhile none gives way to queries. */
   private final AtomicInteger waiters = new AtomicInteger();
@@ -100,6 +106,11 @@ public final class StagedLoads {
             new LinkedBlockingQueue<>(), // No longer than the list of staged loads.
             Thread.ofPlatform().name("prepare-load-", 1).daemon().factory());
     preparers.allowCoreThreadTimeOut(true);
+  }
+
+  /** Chooses the rules for the entry that is applied next. */
+  void judgeBy(int entryFormat) {
+    format = entryFormat;
   }
 
   public int size() {
@@ -166,7 +177,7 @@ public final class StagedLoads {
     }
     CompletableFuture<PreparedBulk> prepared =
         CompletableFuture.supplyAsync(
-            () -> store.prepare(folder, Sources.removalOf(load.getChange())),
+            () -> store.prepare(folder, Sources.removalOf(load.getChange()), load.getChange().getComparedAt()),
             task -> NodeThreads.waitingForThreads(preparers).execute(background.paced(task)));
     staged.put(load.getLoadId(), new Staged(load, folder, prepared));
   }
@@ -328,6 +339,11 @@ public final class StagedLoads {
     } else if (!bulkOf(load).fits(store.patients())) {
       return Optional.of(WriteApplier.tryAgain(ERASED_MEANWHILE));
     }
+    if (knowsLateIds(change, expiredBefore)
+        && store.lateIdsOf(bulkOf(load), MOST_LATE_IDS).isEmpty()) {
+      return Optional.of(
+          WriteApplier.tryAgain("many of its events were written meanwhile; send it again"));
+    }
     boolean isFenced =
         sealed().stream()
             .map(other -> other.load().getChange())
@@ -365,7 +381,7 @@ public final class StagedLoads {
       return judge(
           loadId,
           expiredBefore,
-          load -> storeRows(stamp, load),
+          load -> storeRows(stamp, load, expiredBefore),
           (load, outcome) -> {
             SourceChange change = load.load().getChange();
             if (outcome instanceof BatchOutcome.Applied applied) {
@@ -403,21 +419,28 @@ public final class StagedLoads {
     return conclude.apply(load, outcome);
   }
 
-  private Optional<BatchOutcome> storeRows(long stamp, Staged load) {
+  /** Once the comparison has expired, rows no longer say whether they came after it. */
+  private boolean knowsLateIds(SourceChange change, long expiredBefore) {
+    return format > Commands.SEVENTH_FORMAT && change.getComparedAt() >= expiredBefore;
+  }
+
+  private Optional<BatchOutcome> storeRows(long stamp, Staged load, long expiredBefore) {
     PreparedBulk bulk = bulkOf(load);
     SourceChange change = load.load().getChange();
+    boolean holdsRevised = change.getHoldsRepeats() && change.getHoldsRevised();
+    Optional<SortedSet<String>> lateIds =
+        holdsRevised && knowsLateIds(change, expiredBefore)
+            ? store.lateIdsOf(bulk, MOST_LATE_IDS)
+            : Optional.empty();
     try (NewestRows before = store.newestRows();
         NewestRows.Finder finder = before.new Finder()) {
       Optional<BatchOutcome> outcome =
           load.isPledged()
               ? Optional.of(store.adoptRegardless(stamp, bulk))
               : withRowsThatMustBeNew(load, test -> store.adopt(stamp, bulk, test));
-      if (change.getHoldsRepeats()
-          && change.getHoldsRevised()
-          && outcome.orElse(null) instanceof BatchOutcome.Applied) {
-        Consumer<Consumer<Event>> revising =
-            action -> bulk.forEachRevising(store.patients(), action);
-        sources.noteHeld(stamp, RepeatedEvents.holdRevised(stamp, revising, change, finder, store));
+      if (holdsRevised && outcome.orElse(null) instanceof BatchOutcome.Applied) {
+        sources.noteHeld(
+            stamp, RepeatedEvents.holdRevised(stamp, bulk, lateIds, change, finder, store));
       }
       return outcome;
     }

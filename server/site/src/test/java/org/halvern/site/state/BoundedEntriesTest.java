@@ -1,5 +1,7 @@
 package org.halvern.site.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.site.Events.event;
 
@@ -79,7 +81,7 @@ class BoundedEntriesTest extends AppliedEntries {
   @Test
   void anOldExtractThatRevisesALaterFileKeepsFewOfItsHoldsOnTheHeap() throws IOException {
     List<Event> older = events(120_000, 1, "lab");
-    stageExtract(events(older.size(), 2, "ehr"));
+    stageExtract(position, events(older.size(), 2, "ehr"));
     load(older);
 
     assertThat(apply(OF_LAST_RELEASE, Command.newBuilder().setAdoptLoad(2)).getFirst().getStored())
@@ -90,10 +92,54 @@ class BoundedEntriesTest extends AppliedEntries {
     assertThat(state.contents().sources().get("ehr").getHeldAt()).isEqualTo(position);
   }
 
-  private void stageExtract(List<Event> events) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadIsSentAgainIfMoreOfItsIdsCameMeanwhileThanAWriteMayHave(boolean isPreparedFirst)
+      throws IOException {
+    List<Event> older = events(StagedLoads.MOST_LATE_IDS + 1, 1, "lab");
+    long comparedAt = position;
+    if (!isPreparedFirst) {
+      load(older);
+    }
+    stageExtract(comparedAt, events(older.size(), 2, "ehr"));
+    if (isPreparedFirst) {
+      load(older);
+    }
+
+    assertThat(adopt(2).getTryAgain()).contains("written meanwhile");
+  }
+
+  /** Replicas prepare a load, flush and compact at moments of their own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"in the tail", "compacted before", "compacted after"})
+  void adoptionLooksOnlyAtTheEventsThatCameAfterTheComparison(String where) throws IOException {
+    List<Event> older = events(50_000, 1, "lab");
+    load(older.subList(2, older.size()));
+    long comparedAt = position;
+    apply(writes(write(older.get(0))));
+    if (where.equals("compacted before")) {
+      state.contents().store().compact();
+    }
+    stageExtract(comparedAt, events(older.size(), 2, "ehr"));
+    apply(writes(write(older.get(1))));
+    if (where.equals("compacted after")) {
+      state.contents().store().compact();
+    }
+
+    long bytes = bytesFor(Commands.FORMAT, Command.newBuilder().setAdoptLoad(2));
+
+    // The comparison makes the holders' rows of the others, and this load has none.
+    assertThat(older.subList(0, 3)).map(row -> isStored(Hold.of(row))).containsExactly(true, true, false);
+    assertThat(live()).hasSize(older.size()).allMatch(event -> event.revision() == 2);
+    if (!where.equals("compacted after")) {
+      assertThat(bytes).isLessThan(5L << 20);
+    }
+  }
+
+  private void stageExtract(long comparedAt, List<Event> events) throws IOException {
     SourceChange.Builder change =
         SourceChange.newBuilder().setSource("ehr").setHoldsRepeats(true).setHoldsRevised(true);
-    stage(2, change.setComparedAt(position).build(), bulk -> events.forEach(bulk::add));
+    stage(2, change.setComparedAt(comparedAt).build(), bulk -> events.forEach(bulk::add));
     state.contents().loads().whenPrepared(2).join();
   }
 

@@ -1,7 +1,5 @@
 package org.halvern.storage;
 
-import org.halvern.storage.bulk.LateRows;
-import java.util.SortedSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -9,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -17,6 +16,7 @@ import org.halvern.model.Event;
 import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.storage.PreparedBulk.Adoption;
+import org.halvern.storage.bulk.LateRows;
 import org.halvern.storage.bulk.PendingSegments;
 import org.halvern.storage.bulk.PreparedRemoval;
 import org.halvern.storage.checkpoint.Checkpoint;
@@ -266,9 +266,9 @@ public final class EventStore implements AutoCloseable {
   }
 
   /**
-   * The load's ids that have been written since its sender compared it, and still stand. It is empty
-   * if they are more than so many. All replicas agree, unless the stamp of that comparison has
-   * expired.
+   * The load's ids that have been written since its sender compared it, and still stand. It is
+   * empty if they are more than so many. All replicas agree, unless the stamp of that comparison
+   * has expired.
    */
   public Optional<SortedSet<String>> lateIdsOf(PreparedBulk bulk, int most) {
     try (StoreHead.Pin pin = head.pin()) {

@@ -1,13 +1,12 @@
 package org.halvern.storage;
 
-import org.halvern.storage.bulk.LateRows;
-import java.util.SortedSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.storage.bulk.BulkManifest;
+import org.halvern.storage.bulk.LateRows;
 import org.halvern.storage.bulk.PendingSegments;
 import org.halvern.storage.bulk.PreparedChunk;
 import org.halvern.storage.bulk.PreparedRemoval;

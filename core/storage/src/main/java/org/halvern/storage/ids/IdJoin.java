@@ -1,7 +1,7 @@
 package org.halvern.storage.ids;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.halvern.model.Background;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.segment.Segment;

@@ -1,11 +1,10 @@
 package org.halvern.site.state;
 
-import org.halvern.storage.PreparedBulk;
-import java.util.SortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.halvern.formats.source.Hold;
@@ -16,6 +15,7 @@ import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.PreparedBulk;
 
 /**
  * The events of a write that a source has stored already.

@@ -1,6 +1,5 @@
 package org.halvern.site.state;
 
-import java.util.SortedSet;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +20,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -177,7 +176,9 @@ public final class StagedLoads {
     }
     CompletableFuture<PreparedBulk> prepared =
         CompletableFuture.supplyAsync(
-            () -> store.prepare(folder, Sources.removalOf(load.getChange()), load.getChange().getComparedAt()),
+            () ->
+                store.prepare(
+                    folder, Sources.removalOf(load.getChange()), load.getChange().getComparedAt()),
             task -> NodeThreads.waitingForThreads(preparers).execute(background.paced(task)));
     staged.put(load.getLoadId(), new Staged(load, folder, prepared));
   }

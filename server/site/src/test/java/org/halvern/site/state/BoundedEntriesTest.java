@@ -1,7 +1,5 @@
 package org.halvern.site.state;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.site.Events.event;
 
@@ -23,6 +21,8 @@ import org.halvern.site.proto.Verdict;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.StoreOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What applying an entry costs. The heap that it allocates stands for its work, with no clock. */
 class BoundedEntriesTest extends AppliedEntries {
@@ -129,7 +129,9 @@ class BoundedEntriesTest extends AppliedEntries {
     long bytes = bytesFor(Commands.FORMAT, Command.newBuilder().setAdoptLoad(2));
 
     // The comparison makes the holders' rows of the others, and this load has none.
-    assertThat(older.subList(0, 3)).map(row -> isStored(Hold.of(row))).containsExactly(true, true, false);
+    assertThat(older.subList(0, 3))
+        .map(row -> isStored(Hold.of(row)))
+        .containsExactly(true, true, false);
     assertThat(live()).hasSize(older.size()).allMatch(event -> event.revision() == 2);
     if (!where.equals("compacted after")) {
       assertThat(bytes).isLessThan(5L << 20);

@@ -416,7 +416,7 @@ class SiteStateTest extends AppliedEntries {
 
     assertThatThrownBy(() -> state.apply(new LogEntry(next(), ByteBuffer.wrap(command), List.of())))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageStartingWith("a log entry has format 8, but this release reads format 7");
+        .hasMessageStartingWith("a log entry has format 9, but this release reads format 8");
   }
 
   @Test

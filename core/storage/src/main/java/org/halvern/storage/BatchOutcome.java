@@ -8,6 +8,7 @@ public sealed interface BatchOutcome {
    * @param stored how many events were new; the rest were repeats or lower revisions
    * @param removed how many live events a {@link Removal} took away
    */
+  @Decided
   record Applied(long stored, long removed) implements BatchOutcome {
     public Applied(long stored) {
       this(stored, 0);
@@ -18,6 +19,7 @@ public sealed interface BatchOutcome {
    * Nothing was stored, because this id and revision already stand for other content. Of several
    * conflicts in a bulk load, replicas may name different ones.
    */
+  @Decided
   record Conflict(String id, long revision) implements BatchOutcome {
     /** For the writer, never for a log. */
     public String message() {

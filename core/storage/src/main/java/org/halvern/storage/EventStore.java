@@ -123,11 +123,13 @@ public final class EventStore implements AutoCloseable {
     return name.matches(".+\\.(segment|patients|manifest)");
   }
 
+  @Decided
   public PatientTable patients() {
     return patients;
   }
 
   /** Chooses the rules for what is applied or adopted from now on. */
+  @Decided
   public void judgeBy(RevisionEdition rules) {
     synchronized (head) {
       edition = rules;
@@ -135,6 +137,7 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** An empty batch to fill and then apply. This first makes room for it, if that is due. */
+  @Decided
   public EventBatch newBatch() {
     flushIfBehind();
     return new EventBatch();
@@ -158,6 +161,7 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */
+  @Decided
   public BatchOutcome apply(long stamp, List<Event> events) {
     return store(stamp, events, false, this::judge);
   }
@@ -166,11 +170,13 @@ public final class EventStore implements AutoCloseable {
    * Like {@link #apply}, for a part of a correction, which needs a stamp of its own. Until it is
    * settled it reserves its revisions against other content, but never counts as stored.
    */
+  @Decided
   public BatchOutcome applyPart(long stamp, List<Event> events) {
     return store(stamp, events, true, this::judge);
   }
 
   /** What {@link #apply} would refuse the batch for. Its patients need not be registered. */
+  @Decided
   public Optional<BatchOutcome> conflictIn(List<Event> events) {
     synchronized (head) {
       return Optional.of(judge(head.state(), patients, EventBatch.of(events)).outcome())
@@ -182,6 +188,7 @@ public final class EventStore implements AutoCloseable {
    * Stores anew, with the same id and revision, each stored event whose text is not normal and
    * which the function changes. Earlier versions keep the old spelling, and so do waiting parts.
    */
+  @Decided
   public Restated respell(long stamp, UnaryOperator<Event> normal) {
     try (StoreHead.Pin pin = head.pin()) {
       return new OldSpellings(pin.state, patients, normal)
@@ -230,6 +237,7 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Ends a part's wait. Settling a part that is not waiting does nothing. */
+  @Decided
   public void settle(long stamp, long partStamp, boolean released) {
     synchronized (head) {
       StoreState state = head.state().at(stamp);
@@ -247,16 +255,19 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Does the slow part of adopting what a {@link BulkWriter} wrote. Writes go on meanwhile. */
+  @Decided
   public PreparedBulk prepare(Path bulkFolder) {
     return prepare(bulkFolder, Removal.NONE);
   }
 
   /** Likewise, for a load that removes rows first. */
+  @Decided
   public PreparedBulk prepare(Path bulkFolder, Removal removal) {
     return prepare(bulkFolder, removal, Long.MAX_VALUE);
   }
 
   /** Likewise, for one that its sender compared with all up to a stamp: see {@link #lateIdsOf}. */
+  @Decided
   public PreparedBulk prepare(Path bulkFolder, Removal removal, long comparedAt) {
     maintenance.noteBulkLoad();
     var removedRows = new PreparedRemoval(removal, patients);
@@ -270,6 +281,7 @@ public final class EventStore implements AutoCloseable {
    * empty if they are more than so many. All replicas agree, unless the stamp of that comparison
    * has expired.
    */
+  @Decided
   public Optional<SortedSet<String>> lateIdsOf(PreparedBulk bulk, int most) {
     try (StoreHead.Pin pin = head.pin()) {
       return bulk.lateIdsIn(pin.state, most);
@@ -280,11 +292,13 @@ public final class EventStore implements AutoCloseable {
    * Stores a bulk load whole or not at all, with the outcome that {@link #apply} would give its
    * events. Its patients are registered either way. The caller still closes {@code bulk}.
    */
+  @Decided
   public BatchOutcome adopt(long stamp, PreparedBulk bulk) {
     return adopt(stamp, bulk, _ -> false).orElseThrow();
   }
 
   /** Likewise, but stores nothing and is empty if a repeat or a lower revision passes the test. */
+  @Decided
   public Optional<BatchOutcome> adopt(long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew) {
     return adopt(stamp, bulk, mustBeNew, Adoption.UNLESS_REFUSED);
   }
@@ -298,11 +312,13 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** What {@link #adopt} would give now. It only registers the load's patients. */
+  @Decided
   public Optional<BatchOutcome> tryOut(long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew) {
     return adopt(stamp, bulk, mustBeNew, Adoption.TRIAL);
   }
 
   /** Adopts a load that can no longer be refused, less any events that conflict. */
+  @Decided
   public BatchOutcome adoptRegardless(long stamp, PreparedBulk bulk) {
     return adopt(stamp, bulk, _ -> false, Adoption.CERTAIN).orElseThrow();
   }
@@ -313,6 +329,7 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** All that was applied so far, to compare a load with. The caller closes it. */
+  @Decided
   public NewestRows newestRows() {
     return new NewestRows(head.pin(), patients);
   }
@@ -321,6 +338,7 @@ public final class EventStore implements AutoCloseable {
    * The patients of the events born after a stamp that some readable version may see. If that stamp
    * has not expired, or is negative, every replica gives the same answer at the same position.
    */
+  @Decided
   public RoaringBitmap patientsWithEvents(long bornAfter) {
     try (StoreHead.Pin pin = head.pin()) {
       return Leftovers.patientsWithEvents(pin.state, head.retention(), bornAfter);
@@ -337,11 +355,11 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Takes the patients out of every version, and returns how many rows they had. */
+  @Decided
   public long purge(long stamp, RoaringBitmap patients) {
     synchronized (head) {
       var purge = new Purge(head.state().at(stamp), patients);
-      head.publish(purge.apply(folder, options));
-      head.lastRemoval = stamp;
+      head.publishRemoval(purge.apply(folder, options));
       cache = new ReadCache(options.cacheBytes());
       head.losses.addAndGet(purge.removed());
       return purge.removed();
@@ -356,22 +374,22 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Takes the patients' rows of these sources out of older versions, if the newest lacks them. */
+  @Decided
   public void purgePast(long stamp, RoaringBitmap patients, Set<String> sources) {
     synchronized (head) {
-      head.publish(Purge.withoutPast(head.state().at(stamp), patients, sources));
-      head.lastRemoval = stamp;
+      head.publishRemoval(Purge.withoutPast(head.state().at(stamp), patients, sources));
       cache = new ReadCache(options.cacheBytes());
     }
   }
 
   /** Takes rows that are no events out of every version. */
+  @Decided
   public void purgeAlso(long stamp, Function<NewestRows, NewestRows.Marks> chooser) {
     synchronized (head) {
       try (NewestRows rows = newestRows()) {
         NewestRows.Marks chosen = chooser.apply(rows);
         if (!chosen.isEmpty()) {
-          head.publish(Purge.without(head.state().at(stamp), chosen::rowsIn));
-          head.lastRemoval = stamp;
+          head.publishRemoval(Purge.without(head.state().at(stamp), chosen::rowsIn));
           head.losses.incrementAndGet();
         }
       }
@@ -388,7 +406,7 @@ public final class EventStore implements AutoCloseable {
    * one that {@link #erase} has replaced; if not, call it again. One thread at a time may erase.
    */
   public boolean erasePurged() {
-    long removal = head.lastRemoval;
+    long removal = head.removals();
     if (!maintenance.erase(Purge::hasLeftRowsIn)) {
       return false;
     }
@@ -444,6 +462,7 @@ public final class EventStore implements AutoCloseable {
   }
 
   /** Gives up the versions before a position, so that compaction can free what only they see. */
+  @Decided
   public void expireBefore(long position) {
     synchronized (head) {
       head.publish(head.state().withHorizon(position));

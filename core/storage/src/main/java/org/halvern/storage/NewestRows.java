@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class NewestRows implements AutoCloseable {
       this.twin = twin;
     }
 
+    @Decided
     public Event event() {
       return event;
     }
@@ -125,6 +127,7 @@ public final class NewestRows implements AutoCloseable {
    * @param except rows to pass over
    * @param patient which to take by their patient's number, which for a retraction is arbitrary
    */
+  @Decided
   public void scan(SourceRows of, Marks except, IntPredicate patient, Consumer<Row> action) {
     var standing = new StandingRows(pin.state);
     scan(
@@ -141,6 +144,7 @@ public final class NewestRows implements AutoCloseable {
    * Passes on a source's rows that came after a stamp, for as long as the action returns true. The
    * stamp must not have expired.
    */
+  @Decided
   public void scanBornAfter(long stamp, SourceRows of, Predicate<Row> action) {
     var standing = new StandingRows(pin.state);
     for (Layer layer : pin.state.layers()) {
@@ -174,13 +178,8 @@ public final class NewestRows implements AutoCloseable {
             row ->
                 patient.test(source.patient(row))
                     && !except.has(source, row)
-                    && wasRemovedAt(stamp, standing, source, row),
+                    && standing.isKeptSince(stamp, source, row),
         action);
-  }
-
-  private static boolean wasRemovedAt(
-      long stamp, StandingRows standing, RowSource source, int row) {
-    return standing.hasKill(source, row, kill -> kill == stamp);
   }
 
   /** The numbers of some patients of whom a source has live events, up to so many. */
@@ -207,6 +206,7 @@ public final class NewestRows implements AutoCloseable {
   }
 
   /** Passes on those that are part of a correction which still waits. */
+  @Decided
   public void scanWaiting(SourceRows of, Consumer<Row> action) {
     var standing = new StandingRows(pin.state);
     Stamps waiting = pin.state.waiting();
@@ -315,6 +315,7 @@ public final class NewestRows implements AutoCloseable {
   }
 
   @Override
+  @Decided
   public void close() {
     copiedIds.close();
     pin.close();
@@ -331,21 +332,33 @@ public final class NewestRows implements AutoCloseable {
     private final Map<Segment, CopiedIds.Copy> copies = new HashMap<>();
     private Optional<Row> found = Optional.empty();
 
+    @Decided
     public Optional<Row> find(String id) {
       found = Optional.empty();
       search(id, Among.STANDING, standing::isStored, (source, row) -> note(source, row, id));
       return found;
     }
 
-    /** The id's row that was removed at a stamp, unless its patient is erased. */
+    /** The id's highest revision that was removed at a stamp, unless a purge has taken it. */
+    @Decided
     public Optional<Row> findRemovedAt(long stamp, String id) {
-      return findAll(id, Among.ALL, (source, row) -> wasRemovedAt(stamp, standing, source, row))
+      return findAll(id, Among.ALL, (source, row) -> standing.isKeptSince(stamp, source, row))
           .stream()
-          .filter(row -> row.event.deleted() || !patients.isErased(row.source.patient(row.number)))
-          .findFirst();
+          .max(Comparator.comparingLong(row -> row.event.revision()));
+    }
+
+    /** Likewise, but also one that only some replicas still have, as release 0.6 found it. */
+    public Optional<Row> findRemovedAtEvenIfPurged(long stamp, String id) {
+      RowTest wanted =
+          (source, row) ->
+              standing.hasKill(source, row, kill -> kill == stamp)
+                  && (!patients.isErased(source.patient(row))
+                      || source.content(row).isRetraction());
+      return findAll(id, Among.ALL, wanted).stream().findFirst();
     }
 
     /** The id's stored row, and its rows in corrections that still wait. */
+    @Decided
     public List<Event> findWithWaiting(String id) {
       return findAll(id, Among.STANDING, standing::stands).stream().map(Row::event).toList();
     }
@@ -416,6 +429,7 @@ public final class NewestRows implements AutoCloseable {
     }
 
     @Override
+    @Decided
     public void close() {
       copies.values().forEach(CopiedIds.Copy::close);
       lookup.close();
@@ -471,6 +485,7 @@ public final class NewestRows implements AutoCloseable {
      * Returns whether the row is new to the set. Its twins come with it, since rows are removed by
      * id, and one that went would take the others along.
      */
+    @Decided
     public boolean add(Row row) {
       if (row.twin != null) {
         add(row.twin);

@@ -28,6 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
  * file = count:i32 (number:i32 length:i32 utf8)*      an erased name is {@link Ranges#erased}
  * </pre>
  */
+@Decided
 public final class PatientTable {
   public static final int ABSENT = -1;
 

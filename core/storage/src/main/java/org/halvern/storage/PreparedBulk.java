@@ -30,6 +30,7 @@ import org.halvern.storage.state.RowSource;
 import org.halvern.storage.state.StoreHead;
 import org.halvern.storage.state.StoreState;
 import org.halvern.storage.write.RevisionRules;
+import org.halvern.storage.write.StandingRows;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -63,6 +64,7 @@ public final class PreparedBulk implements AutoCloseable {
   private final List<PreparedChunk> chunks = new ArrayList<>();
   private final PendingSegments pending;
   private final long comparedAt;
+  private final long removalsBefore;
   private final Set<RowSource> comparedWith;
 
   private boolean spent;
@@ -98,6 +100,7 @@ public final class PreparedBulk implements AutoCloseable {
       }
       // In this order, every other load is either pending or already in the state.
       earlier = pending.add(chunks.stream().map(chunk -> chunk.segment).toList());
+      removalsBefore = head.removals();
       try (StoreHead.Pin pin = head.pin()) {
         comparedAt = pin.state.stamp();
         comparedWith = sourcesOf(pin.state);
@@ -118,6 +121,7 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** Whether the id is among those that the load lists for removal. */
+  @Decided
   public synchronized boolean listsForRemoval(String id) {
     return removal.lists(id);
   }
@@ -128,6 +132,7 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** Whether both have an id among their rows, or those that they list for removal. */
+  @Decided
   public boolean meets(PreparedBulk other) {
     var common = new RoaringBitmap();
     for (Segment ours : segmentsOfIds()) {
@@ -144,11 +149,13 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** Whether its patients still have the numbers that it gives them. If not, it cannot count. */
+  @Decided
   public synchronized boolean fits(PatientTable patients) {
     return patientsWhere((name, number) -> !patients.admits(name, number)).isEmpty();
   }
 
   /** The numbers of its patients whose name and number pass a test. */
+  @Decided
   public synchronized RoaringBitmap patientsWhere(BiPredicate<String, Integer> test) {
     var found = new RoaringBitmap();
     for (PreparedChunk chunk : chunks) {
@@ -165,15 +172,18 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** Registers its patients, so that {@link #liveEvent} can name them. */
+  @Decided
   public synchronized void registerPatients(PatientTable patients) {
     chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));
   }
 
   /** Whether it has a row with this id, even a retraction. */
+  @Decided
   public boolean has(String id) {
     return has(id, (_, _) -> true);
   }
 
+  @Decided
   public boolean hasLive(String id) {
     return has(id, (segment, row) -> !segment.content(row).isRetraction());
   }
@@ -186,6 +196,7 @@ public final class PreparedBulk implements AutoCloseable {
     return found.contains(true);
   }
 
+  @Decided
   public void forEachLiveEvent(
       PatientTable patients, Predicate<String> wanted, Consumer<Event> action) {
     var _ =
@@ -199,6 +210,7 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** One that the load has with this id. */
+  @Decided
   public synchronized Optional<Event> liveEvent(String id, PatientTable patients) {
     List<Event> events = new ArrayList<>();
     var key = new EventId(id);
@@ -209,6 +221,7 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** Whether any of its live events of the wanted patients passes the test. */
+  @Decided
   public synchronized boolean anyLiveEvent(
       PatientTable patients, Predicate<String> wanted, Predicate<Event> test) {
     var seen = new RoaringBitmap();
@@ -242,7 +255,7 @@ public final class PreparedBulk implements AutoCloseable {
     StoreState before = head.state().at(stamp);
     Map<RowSource, RoaringBitmap> removedRows = removal.rowsRemovedAfter(before);
     removedRows.values().removeIf(RoaringBitmap::isEmpty);
-    if (head.lastRemoval > comparedAt || !removedRows.isEmpty()) {
+    if (head.removals() != removalsBefore || !removedRows.isEmpty()) {
       chunks.forEach(PreparedChunk::suspectStale);
     }
     long removed = eventsAmong(removedRows, before);
@@ -287,10 +300,14 @@ public final class PreparedBulk implements AutoCloseable {
         stored += newRows;
       }
     }
-    StoreState killed = stored == 0 ? state : state.mapLayers(layer -> supersede(layer, stamp));
-    head.publish(killed.plusSegments(added).mapLayers(admission::addKills));
-    if (!removedRows.isEmpty()) {
-      head.lastRemoval = stamp;
+    var standing = new StandingRows(state);
+    StoreState killed =
+        stored == 0 ? state : state.mapLayers(layer -> supersede(layer, stamp, standing));
+    StoreState adopted = killed.plusSegments(added).mapLayers(admission::addKills);
+    if (removedRows.isEmpty()) {
+      head.publish(adopted);
+    } else {
+      head.publishRemoval(adopted);
       head.losses.incrementAndGet();
     }
     return Optional.of(new BatchOutcome.Applied(stored, removed));
@@ -344,9 +361,11 @@ public final class PreparedBulk implements AutoCloseable {
     }
   }
 
-  private Layer supersede(Layer layer, long stamp) {
+  private Layer supersede(Layer layer, long stamp, StandingRows standing) {
     var removedRows = new RoaringBitmap();
     chunks.forEach(chunk -> removedRows.or(chunk.rowsRemovedIn(layer.source())));
+    // A replica that compared the load later would not have met the rows that have died since.
+    layer.kills().removeKilled(removedRows, standing::isSettled);
     return layer.with(layer.kills().with(stamp, removedRows));
   }
 
@@ -355,6 +374,7 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   @Override
+  @Decided
   public synchronized void close() {
     spent = true;
     chunks.forEach(chunk -> pending.remove(chunk.segment));

@@ -10,6 +10,7 @@ import java.util.List;
  * @param whole the sources whose rows all go
  * @param listsBare whether listed rows go too if they have revision 1, no source and no details
  */
+@Decided
 public record Removal(String listedOf, List<SourceRows> whole, boolean listsBare) {
   public static final Removal NONE = new Removal("", List.of());
 

@@ -6,4 +6,5 @@ package org.halvern.storage;
  * @param rows how many were stored anew
  * @param someWait whether a part that still waits has such text too
  */
+@Decided
 public record Restated(long rows, boolean someWait) {}

@@ -22,6 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param areRetractions whether only those count, which are found without a look at other rows
  * @param test null for all such rows; otherwise a pure function that any thread may call
  */
+@Decided
 public record SourceRows(
     Predicate<String> sources,
     Set<String> tags,

@@ -57,7 +57,7 @@ public final class PreparedChunk {
             late.note(other, itsRow);
           }
           if (stored.contains(other) && standing.stands(other, itsRow)) {
-            compare(row, other, itsRow, state);
+            compare(row, other, itsRow, standing);
           }
         });
     for (Segment unrelated : sharingNoId) {
@@ -67,10 +67,9 @@ public final class PreparedChunk {
     suspectTails(state);
   }
 
-  private void compare(int row, Segment stored, int storedRow, StoreState state) {
-    long born = stored.born(storedRow);
+  private void compare(int row, Segment stored, int storedRow, StandingRows standing) {
     int order = Long.compare(segment.revision(row), stored.revision(storedRow));
-    if (state.waiting().contains(born)
+    if (standing.hangsOnAPart(stored, storedRow)
         || (order == 0
             && !segment
                 .content(row)
@@ -98,7 +97,7 @@ public final class PreparedChunk {
             other,
             (row, _, itsRow) -> {
               if (standing.stands(other, itsRow)) {
-                compare(row, other, itsRow, state);
+                compare(row, other, itsRow, standing);
               }
             });
       }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 import org.halvern.model.Background;
 import org.halvern.model.Details;
 import org.halvern.storage.PatientTable;
@@ -36,7 +35,7 @@ public final class PreparedRemoval implements AutoCloseable {
   /** For each segment that was searched, its rows that stood then and are to go. */
   private final Map<RowSource, RoaringBitmap> removedRows = new ConcurrentHashMap<>();
 
-  /** Those of them that a waiting part had killed. If it is released, they go without this. */
+  /** Those of them that a waiting part had made or killed, and that may end with its wait. */
   private final Map<RowSource, int[]> doubtful = new HashMap<>();
 
   public PreparedRemoval(Removal removal, PatientTable patients) {
@@ -90,12 +89,11 @@ public final class PreparedRemoval implements AutoCloseable {
           (_, stored, row) -> addListed(standing, stored, row, rowsRemovedIn(stored)));
     }
     if (!state.waiting().equals(Stamps.NONE)) {
-      LongPredicate waits = state.waiting()::contains;
       removedRows.forEach(
           (source, rows) ->
               doubtful.put(
                   source,
-                  rows.stream().filter(row -> standing.hasKill(source, row, waits)).toArray()));
+                  rows.stream().filter(row -> standing.hangsOnAPart(source, row)).toArray()));
     }
   }
 

@@ -29,8 +29,7 @@ public final class StoreHead {
   private volatile StoreState state;
   private volatile boolean closed;
 
-  /** The stamp of the last removal since the store was opened. */
-  public volatile long lastRemoval;
+  private volatile long removals;
 
   /** Counts the changes, since it was opened, that may have left an id with no standing row. */
   public final AtomicLong losses = new AtomicLong();
@@ -82,6 +81,20 @@ public final class StoreHead {
     while (!releases.isEmpty() && releases.getFirst().settledAt <= next.horizon()) {
       releases.removeFirst();
     }
+  }
+
+  /** Likewise, for a state in which rows have gone and no higher revision has taken their place. */
+  public synchronized void publishRemoval(StoreState next) {
+    publish(next);
+    removals++;
+  }
+
+  /**
+   * Counts them, since one entry may make several under one stamp. Read before {@link #pin}, it
+   * counts none that the pinned state lacks.
+   */
+  public long removals() {
+    return removals;
   }
 
   public synchronized void noteReplaced(List<Layer> segments) {

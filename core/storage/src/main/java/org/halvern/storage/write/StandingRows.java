@@ -12,6 +12,7 @@ import org.halvern.storage.ids.EventId;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Kills;
 import org.halvern.storage.state.RowSource;
+import org.halvern.storage.state.Stamps;
 import org.halvern.storage.state.StoreState;
 import org.halvern.storage.state.Visibility;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,12 @@ public final class StandingRows {
   private final LongConsumer testKill = this::test;
   private LongPredicate wanted = _ -> false;
   private final LongPredicate settled = this::isSettled;
+  private final LongPredicate waits;
   private boolean found;
 
   public StandingRows(StoreState state) {
     this.state = state;
+    waits = state.waiting()::contains;
     newest = new Visibility(Long.MAX_VALUE, state.waiting(), state.withdrawn());
   }
 
@@ -65,6 +68,24 @@ public final class StandingRows {
   /** Whether the row stands, and is no part of a correction that still waits. */
   public boolean isStored(RowSource source, int row) {
     return stands(source, row) && !state.waiting().contains(source.born(row));
+  }
+
+  /** Whether a part that still waits has made the row, or would replace it. */
+  public boolean hangsOnAPart(RowSource source, int row) {
+    return !state.waiting().equals(Stamps.NONE)
+        && (waits.test(source.born(row)) || hasKill(source, row, waits));
+  }
+
+  /**
+   * Whether the row was removed at a stamp, and no replica can have dropped it yet. A row that a
+   * purge took, that was never live, or whose part was withdrawn is on some replicas only.
+   */
+  public boolean isKeptSince(long stamp, RowSource source, int row) {
+    long born = source.born(row);
+    long lastForgotten = Math.max(state.horizon(), born);
+    return hasKill(source, row, kill -> kill == stamp)
+        && !state.withdrawn().contains(born)
+        && !hasKill(source, row, kill -> kill <= lastForgotten && isSettled(kill));
   }
 
   public boolean hasKill(RowSource source, int row, LongPredicate ofStamp) {

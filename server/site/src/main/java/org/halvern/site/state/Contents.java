@@ -301,6 +301,7 @@ public final class Contents {
     loads.judgeBy(entryFormat);
     Withdrawals keptOut = keepsErasedOut ? withdrawals().list() : Withdrawals.NONE;
     List<Verdict> verdicts = new ArrayList<>();
+    int sourcesBefore = sources.count();
     Optional<SourcesState> beforeLoad =
         mayBeOfRepeatedLoad(command) ? Optional.of(sources.substance()) : Optional.empty();
     switch (command.getKindCase()) {
@@ -353,6 +354,9 @@ public final class Contents {
       }
       case KIND_NOT_SET ->
           throw new UnknownFormatException("entry " + stamp + " is from a later release");
+    }
+    if (sources.count() != sourcesBefore) {
+      facts.renewTies(sources);
     }
     SiteReport after = facts.reportAt(entry.mark());
     if (!after.hasTotalsOf(progress)

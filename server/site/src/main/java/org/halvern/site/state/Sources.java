@@ -69,6 +69,10 @@ public final class Sources {
     return merges;
   }
 
+  int count() {
+    return sources.size();
+  }
+
   public Map<String, Source> all() {
     return Map.copyOf(sources);
   }

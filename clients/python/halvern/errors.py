@@ -47,10 +47,18 @@ class UnsavedEvents(RuntimeError):
     """The events that a writer could not get acknowledged, in the order in which they were added."""
 
     def __init__(self, failures: list[Failure]) -> None:
-        count = sum(len(failure.events) for failure in failures)
-        some = "1 event was" if count == 1 else f"{count} events were"
-        super().__init__(f"{some} not acknowledged; the first reason: {failures[0].reason}")
+        # Unpickling, as between the processes of a pool, passes these arguments again.
+        super().__init__(failures)
         self.failures = failures
+
+    def __str__(self) -> str:
+        count = sum(len(failure.events) for failure in self.failures)
+        some = "1 event was" if count == 1 else f"{count} events were"
+        return f"{some} not acknowledged; the first reason: {self.failures[0].reason}"
+
+    def __repr__(self) -> str:
+        """The default would put the events into logs."""
+        return f"UnsavedEvents({str(self)!r})"
 
 
 class HalvernWarning(UserWarning):

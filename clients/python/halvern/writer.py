@@ -5,6 +5,7 @@ import json
 import math
 import os
 import time
+import uuid
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any
@@ -81,9 +82,10 @@ class GatheringWriter:
 
     def _write(self, events: list[dict[str, Any]]) -> int:
         deadline, pause = math.inf, _FIRST_PAUSE_SECONDS
+        key = str(uuid.uuid4())  # By it, a refusal also holds for the tries that had no answer.
         while True:
             try:
-                reply = self._replicas.send("/v1/events", lambda _: {"events": events} | self._said)
+                reply = self._replicas.send("/v1/events", lambda _: {"events": events} | self._said, key=key)
                 return int(json.loads(reply)["version"])
             except HalvernError as error:
                 deadline = min(deadline, time.monotonic() + self._retry_time)
@@ -94,13 +96,20 @@ class GatheringWriter:
 
 
 def _present(event: Mapping[str, Any]) -> dict[str, Any]:
-    """A data frame's missing value counts as an empty cell of a file does."""
-    return {key: value for key, value in event.items() if not (pd.api.types.is_scalar(value) and pd.isna(value))}
+    """A data frame's missing value counts as an empty cell of a file does, also among the tags."""
+    return {
+        key: _present(value) if isinstance(value, Mapping) else value
+        for key, value in event.items()
+        if not (pd.api.types.is_scalar(value) and pd.isna(value))
+    }
 
 
 def _plain(value: object) -> object:
     if isinstance(value, datetime.date):
         return value.isoformat()
+    if isinstance(value, np.floating):
+        # Its shortest digits are what a file of it says. Widening its bits would make 5.7 into 5.6999998.
+        return float(np.format_float_scientific(value))
     if isinstance(value, np.number | np.bool_):
         return value.item()
     raise TypeError(f"an event cannot hold a {type(value).__name__}")

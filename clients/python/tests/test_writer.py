@@ -1,9 +1,14 @@
 """Run by GatheredFeedTest, which starts site a for the classes that need it, and kills its leader."""
 
+import asyncio
 import datetime
+import json
+import linecache
 import os
+import pickle
 import sys
 import unittest
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Event, Thread
 from unittest import mock
@@ -28,6 +33,31 @@ def event(name, **fields):
 
 def refuse(_):
     raise DOWN
+
+
+@contextmanager
+def interrupted_after(lines):
+    """As Ctrl-C would, once `add` has run so many of its own lines."""
+    left = [lines]
+
+    def trace(frame, what, _):
+        if frame.f_code is not Gathering.add.__code__:
+            return None
+        # Python takes no signal between the end of a `with` block and its lock's release.
+        if what == "line" and not linecache.getline(frame.f_code.co_filename, frame.f_lineno).strip().startswith(
+            "with"
+        ):
+            left[0] -= 1
+            if left[0] == 0:
+                raise KeyboardInterrupt
+        return trace
+
+    sys.settrace(trace)
+    try:
+        with suppress(KeyboardInterrupt):
+            yield
+    finally:
+        sys.settrace(None)
 
 
 class Rules(unittest.TestCase):
@@ -75,26 +105,75 @@ class Rules(unittest.TestCase):
         gathering.flush(closes=True)
         self.assertEqual(after.result(0), 2)
 
+    def test_a_callback_that_is_cancelled_stops_nothing(self):
+        gathering = Gathering(len, NEVER)
+        gathering.add([event("a")], 1).add_done_callback(mock.Mock(side_effect=asyncio.CancelledError))
+        after = gathering.add([event("b")], 1)
+        Thread(target=lambda: gathering.flush(closes=True), daemon=True).start()
+        self.assertEqual(after.result(20), 2)
+
+    def test_flush_waits_wherever_an_add_was_interrupted(self):
+        for lines in range(1, 30):
+            gathering = Gathering(len, NEVER)
+            with interrupted_after(lines):
+                gathering.add([event("a")], 1)
+            for name in "bc":
+                receipt = gathering.add([event(name)], 1)
+                gathering.flush(closes=False)
+                self.assertTrue(receipt.done(), lines)
+
+    def test_a_forked_writer_refuses_what_it_could_not_send(self):
+        gathering = Gathering(len, NEVER)
+        with mock.patch("os.getpid", return_value=0):
+            self.assertRaisesRegex(RuntimeError, "fork", gathering.add, [event("a")], 1)
+            self.assertRaisesRegex(RuntimeError, "fork", gathering.flush, closes=False)
+
+    def test_failures_can_pass_between_processes(self):
+        sent = halvern.UnsavedEvents([halvern.Failure([event("a")], DOWN)])
+        came = pickle.loads(pickle.dumps(sent))
+        self.assertEqual((str(came), came.failures[0].events), (str(sent), [event("a")]))
+        self.assertNotIn("2024", repr(came))
+
+    def test_a_frames_values_are_sent_as_its_file_would_have_them(self):
+        url, requests = self.replica()
+        with halvern.GatheringWriter("a", url, "token") as feed:
+            feed.add(event("a", value=np.float32(5.7), tags={"revoked": pd.NaT, "dose": np.nan, "kept": "yes"}))
+        self.assertEqual(requests[0][1]["events"], [event("a", value=5.7, tags={"kept": "yes"})])
+
+    def test_all_tries_of_a_request_have_one_key(self):
+        url, requests = self.replica(refusals=2)
+        with halvern.GatheringWriter("a", url, "token") as feed:
+            feed.add(event("a"))
+            feed.flush()
+            feed.add(event("a"))
+        keys = [headers["Idempotency-Key"] for headers, _ in requests]
+        self.assertEqual([key == keys[0] for key in keys], [True, True, True, False])
+
     def test_a_hospitals_token_goes_only_to_its_own_site(self):
-        shown = {}
+        url, requests = self.replica()
+        self.enterContext(mock.patch.dict(os.environ, HALVERN_HOSPITAL_TOKEN="north:secret"))
+        for site in ("north", "no"):
+            with halvern.GatheringWriter(site, url, "token") as feed:
+                feed.add(event("a"))
+        shown = {headers["Halvern-Site"]: headers["Halvern-Hospital-Token"] for headers, _ in requests}
+        self.assertEqual(shown, {"north": "north:secret", "no": None})
+
+    def replica(self, refusals=0):
+        """Gives its address, and a list of the headers and bodies that it gets."""
+        requests = []
 
         class Replica(BaseHTTPRequestHandler):
             def do_POST(self):
-                self.rfile.read(int(self.headers["Content-Length"]))
-                shown[self.headers["Halvern-Site"]] = self.headers["Halvern-Hospital-Token"]
-                self.send_response(200)
-                self.send_header("Content-Length", "14")
+                requests.append((self.headers, json.loads(self.rfile.read(int(self.headers["Content-Length"])))))
+                is_saved = len(requests) > refusals
+                self.send_response(200 if is_saved else 503)
                 self.end_headers()
-                self.wfile.write(b'{"version": 1}')
+                self.wfile.write(json.dumps({"version": 1} if is_saved else DOWN.body).encode())
 
         replica = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Replica))
         Thread(target=replica.serve_forever, daemon=True).start()
         self.addCleanup(replica.shutdown)
-        self.enterContext(mock.patch.dict(os.environ, HALVERN_HOSPITAL_TOKEN="north:secret"))
-        for site in ("north", "no"):
-            with halvern.GatheringWriter(site, f"http://127.0.0.1:{replica.server_port}", "token") as feed:
-                feed.add(event("a"))
-        self.assertEqual(shown, {"north": "north:secret", "no": None})
+        return f"http://127.0.0.1:{replica.server_port}", requests
 
 
 class Refusals(unittest.TestCase):

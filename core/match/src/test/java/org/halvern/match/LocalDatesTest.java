@@ -180,6 +180,19 @@ class LocalDatesTest {
   }
 
   @Test
+  void asOfHidesNoSexThatIsNamed() {
+    given("p PERSON:sex:female 2022-03-01", "p dx 2020-04-01", "unborn PERSON:sex:male 2023-01-01");
+    String asOf = "AS OF '2021-12-31'; ";
+    assertMembers(asOf + "'dx' AND 'PERSON:sex:female' EVER AFTER IT", "p");
+    assertMembers(asOf + "'PERSON:sex:*' OR 'other'", "p", "unborn");
+    assertMembers(asOf + "'*'", "p");
+    var query = ParsedQuery.parse((asOf + "'dx'").replace('\'', '"'));
+    var plan = MemoryNetwork.plan(query, false, Planner.Output.BREAKDOWN);
+    assertThat(Breakdowns.found(new MemoryNetwork(events).run(plan, Set.of())))
+        .containsEntry("SEX 0", 1L);
+  }
+
+  @Test
   void aYearOfBirthYieldsToAFullDateHoweverTheSelectorIsSpelled() {
     given("both PERSON:birth 2005-11-20", "both dx 2005-06-01", "year dx 2005-06-01");
     givenYearAlone("both", "PERSON:birth");

@@ -26,6 +26,7 @@ import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.TimeScale;
 import org.halvern.reference.Reference;
+import org.halvern.model.query.Selectors;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.StudyGenerator;
 import org.halvern.testkit.TinyDomain;
@@ -63,6 +64,11 @@ class StudyFormsTest {
   /** Those below this compare the latest or earliest value. */
   private static final int PICKED = -8_000_000;
 
+  /** Those below this name a sex in the place of the code B, mostly under AS OF. */
+  private static final int SEXED = -9_000_000;
+
+  private static final String SEX = "PERSON:sex:other";
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
@@ -75,6 +81,8 @@ class StudyFormsTest {
       String text =
           seed >= 0
               ? generator.query()
+              : seed < SEXED
+                  ? generator.queryOnADay().replace("\"B\"", Selectors.quote(SEX))
               : seed < PICKED
                   ? generator.queryOfPickedValues(SITES)
                   : seed < ZONED
@@ -97,13 +105,20 @@ class StudyFormsTest {
                     (seed < DATED ? -seed : seed) % 7 == 6 ? 1 : Snapshot.CURRENT_RULES,
                     Optional.of(generator.today()))
                 .expand(TinyDomain.VOCABULARY);
-        List<SiteEvent> events = generator.patients(16, SITES);
+        List<SiteEvent> events = generator.patients(16, SITES).stream().map(each -> seed < SEXED ? sexed(each) : each).toList();
         return Optional.of(
             new Case(seed, query, seed < SEPARATE && seed >= DATED ? byCode(events) : events));
       } catch (Refusal refusal) {
         assertThat(refusal).as(text).hasMessageContaining("steps and guards");
         return Optional.empty();
       }
+    }
+
+    private static SiteEvent sexed(SiteEvent placed) {
+      Event event = placed.event();
+      return event.code().equals("B") && event.details().rowCodes().isEmpty()
+          ? new SiteEvent(placed.site(), event.withCode(SEX))
+          : placed;
     }
 
     private static String zonedQuery(StudyGenerator generator, int seed) {
@@ -166,6 +181,7 @@ class StudyFormsTest {
 
   private static Stream<Case> cases(int share) {
     return Streams.concat(
+            IntStream.range(SEXED - SEEDS / share / 3, SEXED),
             IntStream.range(PICKED - SEEDS / share / 3, PICKED),
             IntStream.range(MIXED_CLIPS - SEEDS / share / 10, MIXED_CLIPS),
             IntStream.range(ZONED - SEEDS / share / 3, ZONED),

@@ -35,12 +35,12 @@ public record Demographics(Optional<String> sex, OptionalInt age, int year) {
    */
   public static Demographics of(Query query, Collection<Event> own, long index, long indexDate) {
     LocalDate date = dateOf(indexDate);
-    return new Demographics(sex(query, own), age(query, own, index, date), date.getYear());
+    return new Demographics(sex(own), age(query, own, index, date), date.getYear());
   }
 
-  private static Optional<String> sex(Query query, Collection<Event> own) {
+  private static Optional<String> sex(Collection<Event> own) {
     List<String> codes =
-        own.stream().filter(event -> event.localDate() <= query.asOf()).map(Event::code).toList();
+        own.stream().map(Event::code).toList();
     List<String> sexes = SEXES.stream().filter(sex -> codes.contains(SEX_PREFIX + sex)).toList();
     return sexes.size() == 1 ? Optional.of(sexes.getFirst()) : Optional.empty();
   }

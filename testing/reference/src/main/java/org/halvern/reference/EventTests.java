@@ -21,6 +21,7 @@ import org.halvern.model.RepeatedTags;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
+import org.halvern.model.query.NamedSexes;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
@@ -44,24 +45,27 @@ final class EventTests {
   /** What a selector gives for one stored event: at most that event and its end. */
   static final class Test {
     private final Predicate<Item> accepts;
+    private final Predicate<Item> namesAsSex;
     private final boolean asWritten;
     private final boolean hasEnds;
     private final Supplier<Function<Item, Stream<Amount>>> amounts;
 
     Test(Selector selector) {
       accepts = compile(selector);
+      namesAsSex = NamedSexes.in(selector).map(EventTests::compile).orElse(_ -> false);
       amounts = Suppliers.memoize(() -> amountsOf(selector));
       asWritten = selector instanceof Selector.Written;
       hasEnds = Selectors.has(selector, Selector.EndOf.class::isInstance);
     }
 
     Optional<Event> start(Event stored, long asOf) {
-      return accepts.test(new Item(stored, stored, false)) ? seen(stored, asOf) : Optional.empty();
+      var item = new Item(stored, stored, false);
+      return accepts.test(item) ? seen(item, asOf) : Optional.empty();
     }
 
     Optional<Event> end(Event stored, long asOf) {
       return hasEnds
-          ? seen(stored, asOf)
+          ? seen(new Item(stored, stored, false), asOf)
               .flatMap(Event::atEnd)
               .filter(end -> accepts.test(new Item(stored, end, true)))
           : Optional.empty();
@@ -76,9 +80,9 @@ final class EventTests {
       return start(stored, Times.FOREVER).isPresent() || end(stored, Times.FOREVER).isPresent();
     }
 
-    private Optional<Event> seen(Event stored, long asOf) {
-      return seen(stored)
-          .filter(event -> event.localDate() <= asOf)
+    private Optional<Event> seen(Item start, long asOf) {
+      return seen(start.stored)
+          .filter(event -> event.localDate() <= asOf || namesAsSex.test(start))
           .map(
               event -> {
                 End end = event.details().end();

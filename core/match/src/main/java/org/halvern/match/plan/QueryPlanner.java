@@ -6,6 +6,7 @@ import java.util.function.ToDoubleFunction;
 import org.halvern.match.report.Aggregate;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.NamedSexes;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Probes;
@@ -86,7 +87,7 @@ public final class QueryPlanner {
     return isDated ? Planner.Output.DATED_INDEX : Planner.Output.INDEX;
   }
 
-  /** No event is seen after the day of AS OF, so clipping to that day takes no start away. */
+  /** Only a sex is seen after the day of AS OF, so clipping to that day takes no other start away. */
   private static Pattern.Periods forStarts(Pattern.Periods periods, Query query) {
     Range cut = query.scale().through(query.asOf());
     boolean isOnlyCut =
@@ -96,7 +97,7 @@ public final class QueryPlanner {
               periods.clip().equals(Range.ALWAYS) && periods.clipDates().equals(cut);
           case INSTANTS -> false;
         };
-    return isOnlyCut && !Patterns.startsWith(periods.entries(), Pattern.Periods.class::isInstance)
+    return isOnlyCut && Patterns.heads(periods.entries()).allMatch(head -> NamedSexes.in(head).isEmpty()) && !Patterns.startsWith(periods.entries(), Pattern.Periods.class::isInstance)
         ? periods.withClips(Range.ALWAYS, Range.ALWAYS)
         : periods;
   }

@@ -7,15 +7,22 @@ import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
+import org.halvern.model.query.NamedSexes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What AS OF leaves of a site's events: none of a later local date, and no later end.
  *
  * @param lastDate see {@link org.halvern.model.query.Query#asOf}
+ * @param sparesSexes whether the selector has {@link NamedSexes}
  */
-record DateCut(long lastDate) {
+record DateCut(long lastDate, boolean sparesSexes) {
+  static DateCut of(long lastDate, Selector selector) {
+    return new DateCut(lastDate, lastDate < Times.FOREVER && NamedSexes.in(selector).isPresent());
+  }
+
   boolean hidesAny() {
     return lastDate < Times.FOREVER;
   }
@@ -24,9 +31,17 @@ record DateCut(long lastDate) {
     return localDate <= lastDate;
   }
 
+  boolean spares(String code) {
+    return sparesSexes && NamedSexes.isSex(code);
+  }
+
   /** What a store is asked for. */
   Selector of(Selector stored) {
-    return hidesAny() ? new Selector.Dated(stored, -Times.FOREVER, lastDate + 1, true) : stored;
+    if (!hidesAny()) {
+      return stored;
+    }
+    Selector shown = new Selector.Dated(stored, -Times.FOREVER, lastDate + 1, true);
+    return NamedSexes.in(stored).map(sexes -> Selectors.anyOf(List.of(shown, sexes))).orElse(shown);
   }
 
   /** The same, if some of its rows may have another date as written. */
@@ -86,7 +101,7 @@ record DateCut(long lastDate) {
       of.readEvents(
           batch,
           (lane, row) -> {
-            if (cut.shows(row.localDate())) {
+            if (cut.shows(row.localDate()) || (cut.sparesSexes && cut.spares(row.code()))) {
               sink.accept(lane, new CutRow(row, cut));
             }
           });

@@ -33,11 +33,11 @@ record DerivedTimelines(Timelines store, long asOf) implements Timelines {
       Selector later = new Selector.Dated(of, asOf + 1, Times.FOREVER, true);
       return byDate ? store.selectDates(later) : store.select(later);
     }
-    var cut = new DateCut(asOf);
+    var cut = DateCut.of(asOf, selector);
     if (Derivation.isNeededFor(selector)) {
       return cut.rowsOf(new DerivedSelection(store, selector, byDate, cut));
     }
-    if (cut.hidesAny()) {
+    if (cut.hidesAny() && !cut.sparesSexes()) {
       Selection times = byDate ? null : store.select(selector);
       if (times == null || times.dayShifts().isPresent()) {
         return cut.rowsOf(new CutKeys(store.selectDates(selector), times, asOf));

@@ -13,8 +13,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.merge.Findings;
@@ -195,6 +197,62 @@ class DenseHistoriesTest {
     List<String> expected = new ArrayList<>(Collections.nCopies(16, "1"));
     expected.addAll(8, Collections.nCopies(8, "refused"));
     assertThat(counts).isEqualTo(expected);
+  }
+
+  /** The masks of one patient fit the heap in the first case, and those of eight do not. */
+  @ParameterizedTest
+  @CsvSource({"150000, 2, 0", "600000, 1, refused"})
+  void theMasksOfManyGuardsEndNoNode(int each, int patients, String count, @TempDir Path folder)
+      throws Exception {
+    String guards =
+        IntStream.rangeClosed(1, 127)
+            .mapToObj(" AND AT LEAST 2 \"NEVER%d\" FROM 1 DAY TO 30 DAYS BEFORE IT"::formatted)
+            .collect(Collectors.joining());
+    List<String> options =
+        List.of("-Xmx128m", "-Dcells=true", "-Devents=" + each, "-Dpatients=" + patients);
+    assertThat(countsOfDensePatient(folder, options, "\"A\"" + guards))
+        .isEqualTo(Collections.nCopies(8, count));
+  }
+
+  @Test
+  void aRareExclusionIsNotSoughtAgainForEveryStep() {
+    String query =
+        IntStream.range(0, 40)
+            .mapToObj(" AND NOT \"NEVER%d\" WITHIN 30 DAYS BEFORE IT"::formatted)
+            .collect(
+                Collectors.joining(
+                    "", "\"A\"", " THEN WITHIN 30 DAYS \"+6\" AND NOT \"+4\" BEFORE IT"));
+    assertNearlyLinear(
+        6_000, steps -> () -> assertThat(DensePatient.count(query, steps, true)).isEqualTo("0"));
+  }
+
+  /** A load moves a date alone to its visit's start, which is another time of day for each. */
+  @Test
+  void datesThatWereMovedByDifferentHoursAreSearchedTogether() {
+    assertNearlyLinear(
+        1_000,
+        days -> {
+          var network =
+              new MemoryNetwork(
+                  IntStream.range(0, days).boxed().flatMap(DenseHistoriesTest::visitOn).toList());
+          return () -> assertThat(network.run("\"DX\" AND NOT DURING \"DRUG\"").count()).isZero();
+        });
+  }
+
+  private static Stream<SiteEvent> visitOn(int day) {
+    long start = day * 86_400L + day * 7919L % 80_000;
+    Details moved = Details.NONE.withDating(0, /* isDateAlone= */ true);
+    var diagnosis = new Event("dx" + day, 1, false, "p", "DX", start, Double.NaN, "", moved);
+    Details lasting = moved.withEnd(new End(start + 60, 0, false));
+    var drug = new Event("drug" + day, 1, false, "p", "DRUG", start, Double.NaN, "", lasting);
+    return Stream.of(new SiteEvent("a", diagnosis), new SiteEvent("a", drug));
+  }
+
+  /** Sixteen times the size would take 256 times the work if that grew with the square. */
+  private static void assertNearlyLinear(int size, IntFunction<Runnable> queryOfSize) {
+    Duration ofLarge = CpuTime.onceWarm(queryOfSize.apply(16 * size));
+    Duration ofSmall = CpuTime.onceWarm(queryOfSize.apply(size));
+    assertThat(ofLarge).isLessThan(ofSmall.multipliedBy(80));
   }
 
   @ParameterizedTest

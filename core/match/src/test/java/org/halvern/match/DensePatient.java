@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.plan.Planner;
+import org.halvern.match.plan.Unit;
+import org.halvern.match.wire.Ask;
 import org.halvern.match.wire.Bits;
 import org.halvern.model.Details;
 import org.halvern.model.End;
@@ -22,8 +24,9 @@ import org.halvern.model.query.Threshold;
 import org.halvern.testkit.SiteEvent;
 
 /**
- * A store that takes no heap. Each patient has an event every ten seconds, which every selector
- * accepts. As a program, it runs each query on eight threads at once and prints the counts.
+ * A store that takes no heap. Each patient has an event every ten seconds, which a selector
+ * accepts. The code "+2" has each of them 2 seconds later, and "NEVER" has none. As a program, it
+ * runs each query on eight threads at once and prints the counts.
  */
 record DensePatient(int events, long first) implements Timelines, Timelines.Selection {
   private static final int EVENTS = Integer.getInteger("events", 2_000_000);
@@ -34,10 +37,16 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
   /** Of each event, all with values of their own. */
   private static final int TAGS = Integer.getInteger("tags", 0);
 
+  /** Whether they travel as cells and masks. */
+  private static final boolean CELLS = Boolean.getBoolean("cells");
+
   public static void main(String[] queries) throws InterruptedException {
     for (String query : queries) {
       List<Thread> threads =
-          Stream.generate(() -> Thread.ofPlatform().start(() -> System.out.println(count(query))))
+          Stream.generate(
+                  () ->
+                      Thread.ofPlatform()
+                          .start(() -> System.out.println(count(query, EVENTS, CELLS))))
               .limit(8)
               .toList();
       for (Thread thread : threads) {
@@ -47,7 +56,7 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
   }
 
   /** Site a has the many events, and site b one, just after the first of those. */
-  private static String count(String query) {
+  static String count(String query, int events, boolean cells) {
     MemoryNetwork network =
         new MemoryNetwork(
             IntStream.range(0, PATIENTS)
@@ -55,10 +64,11 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
                 .flatMap(event -> Stream.of(new SiteEvent("a", event), new SiteEvent("b", event)))
                 .toList());
     network.stores =
-        (site, _) -> site.equals("a") ? new DensePatient(EVENTS, 0) : new DensePatient(1, 3);
-    network.chooser = (_, _, _) -> Strategy.DIRECT;
+        (site, _) -> site.equals("a") ? new DensePatient(events, 0) : new DensePatient(1, 3);
+    network.chooser =
+        (_, _, _) -> cells ? new Strategy(false, Unit.NONE, Ask.Kind.CELLS) : Strategy.DIRECT;
     try {
-      var plan = MemoryNetwork.plan(ParsedQuery.parse(query), false, Planner.Output.NONE);
+      var plan = MemoryNetwork.plan(ParsedQuery.parse(query), cells, Planner.Output.NONE);
       return String.valueOf(network.run(plan, Set.of()).count());
     } catch (Refusal refusal) {
       return refusal.getMessage().startsWith("one patient has") ? "refused" : refusal.toString();
@@ -71,7 +81,12 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
 
   @Override
   public Selection select(Selector selector) {
-    return this;
+    return switch (selector) {
+      case Selector.Code(String code) when code.startsWith("NEVER") -> new DensePatient(0, 0);
+      case Selector.Code(String code) when code.startsWith("+") ->
+          new DensePatient(events, first + Integer.parseInt(code));
+      default -> this;
+    };
   }
 
   @Override

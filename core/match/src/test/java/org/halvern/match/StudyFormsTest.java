@@ -24,9 +24,9 @@ import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Selectors;
 import org.halvern.model.query.TimeScale;
 import org.halvern.reference.Reference;
-import org.halvern.model.query.Selectors;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.StudyGenerator;
 import org.halvern.testkit.TinyDomain;
@@ -83,21 +83,21 @@ class StudyFormsTest {
               ? generator.query()
               : seed < SEXED
                   ? generator.queryOnADay().replace("\"B\"", Selectors.quote(SEX))
-              : seed < PICKED
-                  ? generator.queryOfPickedValues(SITES)
-                  : seed < ZONED
-                      ? zonedQuery(generator, seed)
-                      : seed < OF_SITES
-                          ? queryOfSites(generator.askingAbout(SITES), seed)
-                          : seed < DATED
-                              ? generator.queryOnADay()
-                              : seed < SEPARATE
-                                  ? generator.queryOfSeparateCodes()
-                                  : seed < CENSORED
-                                      ? generator.queryOfCensoredRows()
-                                      : seed % 2 == 0
-                                          ? generator.queryOfClippedSpans()
-                                          : generator.query().replace("\"A\"", "\"*\"");
+                  : seed < PICKED
+                      ? generator.queryOfPickedValues(SITES)
+                      : seed < ZONED
+                          ? zonedQuery(generator, seed)
+                          : seed < OF_SITES
+                              ? queryOfSites(generator.askingAbout(SITES), seed)
+                              : seed < DATED
+                                  ? generator.queryOnADay()
+                                  : seed < SEPARATE
+                                      ? generator.queryOfSeparateCodes()
+                                      : seed < CENSORED
+                                          ? generator.queryOfCensoredRows()
+                                          : seed % 2 == 0
+                                              ? generator.queryOfClippedSpans()
+                                              : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
@@ -105,7 +105,10 @@ class StudyFormsTest {
                     (seed < DATED ? -seed : seed) % 7 == 6 ? 1 : Snapshot.CURRENT_RULES,
                     Optional.of(generator.today()))
                 .expand(TinyDomain.VOCABULARY);
-        List<SiteEvent> events = generator.patients(16, SITES).stream().map(each -> seed < SEXED ? sexed(each) : each).toList();
+        List<SiteEvent> events =
+            generator.patients(16, SITES).stream()
+                .map(each -> seed < SEXED ? sexed(each) : each)
+                .toList();
         return Optional.of(
             new Case(seed, query, seed < SEPARATE && seed >= DATED ? byCode(events) : events));
       } catch (Refusal refusal) {

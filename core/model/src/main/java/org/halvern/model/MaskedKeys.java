@@ -22,6 +22,7 @@ public final class MaskedKeys {
   private static final long PER_DAY = (1L << PER_DAY_SHIFT) / 675 + 1;
 
   private static final int UNKNOWN = -1;
+  private static final int UNGUARDED_KEYS = 1 << 17;
 
   public LongArrayList keys = new LongArrayList();
 
@@ -148,12 +149,23 @@ public final class MaskedKeys {
   public void readApart(List<Timelines.Selection> all, Timelines.Batch batch, int limit) {
     var own = new LongArrayList();
     for (int selection = 0; selection < selections; selection++) {
-      own.elementsCount = 0;
-      all.get(selection).read(batch, Timelines.Extent.ALL, limit, own);
+      readGuarded(all.get(selection), batch, limit, own);
       merge(selection, own);
     }
     masks[selections] = Masks.cleared(firsts(), size());
     findFirsts();
+  }
+
+  /** The guard hears of a long list before most of it is read. */
+  private void readGuarded(Timelines.Selection selection, Timelines.Batch batch, int limit, LongArrayList own) {
+    for (long room = UNGUARDED_KEYS; ; room *= 8) {
+      own.elementsCount = 0;
+      selection.read(batch, Timelines.Extent.ALL, (int) Math.min(room, limit), own);
+      if (own.size() <= room || room >= limit) {
+        return;
+      }
+      guard.accept(own.size());
+    }
   }
 
   /** Adds the keys of the selection after those so far, with no branch that depends on them. */

@@ -54,7 +54,7 @@ public final class CellMatches {
   public void forEach(int[] patients, int count, IntConsumer judge) {
     try (Summaries summaries = Summaries.borrow()) {
       for (int from = 0, to = 0; from < count; from = to) {
-        int beyondSlice = received.readSlice(patients[from], summaries);
+        int beyondSlice = received.readSlice(patients[from], summaries, scratch);
         while (to < count && patients[to] < beyondSlice) {
           to++;
         }
@@ -75,6 +75,9 @@ public final class CellMatches {
           gathered.gather(summaries, patients, from, to);
           batch.merge();
         });
+    if (scratch.isBeyondShare()) {
+      scratch.keepTurn();
+    }
     masks.compute();
     possible.bind(masks::of);
     sure.bind(masks::of);

@@ -29,14 +29,15 @@ public final class CellWriter implements AutoCloseable {
 
   private static final int WORTH_SEARCHING = 3;
   private static final int NO_HORIZON = -1;
-  private static final Spares<Memory> SPARES = new Spares<>(Memory::new);
+  private static final Spares<Memory> SPARES =
+      new Spares<>(() -> new Memory(new MaskCodec(), new ArrayList<>()));
 
   private static final class Memory {
     final MaskedKeys batch = new MaskedKeys();
     final Places line = new Places();
     final HomeMasks masks = new HomeMasks(batch, line);
-    final MaskCodec codec = new MaskCodec();
-    final List<CellSection> sections = new ArrayList<>();
+    final MaskCodec codec;
+    final List<CellSection> sections;
     long[] sent = {};
     long[] inCells = {};
     long[] firsts = {};
@@ -45,23 +46,27 @@ public final class CellWriter implements AutoCloseable {
     int[] gaps = {};
     int[] horizons = {};
     int[] cellStarts = {};
+
+    Memory(MaskCodec codec, List<CellSection> sections) {
+      this.codec = codec;
+      this.sections = sections;
+      line.isExact = true;
+    }
   }
 
   private final CellForm form;
-  private final Memory memory = SPARES.borrow();
-  private final Places line = memory.line;
-  private final HomeMasks masks = memory.masks;
   private final byte[] ranges;
   private final long[] alone;
-  private final MaskSearch search;
+  private Memory memory;
+  private MaskedKeys batch;
+  private Places line;
+  private HomeMasks masks;
+  private MaskSearch search;
   private int firstPatient;
   private long searchedPlaces;
   private long sparedPlaces;
   private long exactTimes;
   private long coarseTimes;
-
-  /** The caller reads each batch into this. */
-  public final MaskedKeys batch = memory.batch;
 
   /**
    * @param ranges by patient, a number below {@code rangeCount}
@@ -71,12 +76,29 @@ public final class CellWriter implements AutoCloseable {
     this.form = form;
     this.ranges = ranges;
     this.alone = alone;
-    line.isExact = true;
-    search = new MaskSearch(form.atHome, line);
+    use(SPARES.borrow());
     while (memory.sections.size() < rangeCount) {
       memory.sections.add(new CellSection(memory.codec));
     }
     memory.sections.subList(0, rangeCount).forEach(section -> section.clear(form));
+  }
+
+  private void use(Memory other) {
+    memory = other;
+    batch = other.batch;
+    line = other.line;
+    masks = other.masks;
+    search = new MaskSearch(form.atHome, line);
+  }
+
+  /** The caller reads the next batch into this. */
+  public MaskedKeys batch() {
+    return batch;
+  }
+
+  /** Leaves a dense patient's keys and masks to the collector, and keeps what it has written. */
+  public void dropBatch() {
+    use(new Memory(memory.codec, memory.sections));
   }
 
   /**

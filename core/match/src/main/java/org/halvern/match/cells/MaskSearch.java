@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.halvern.match.plan.Births;
 import org.halvern.match.plan.PlainChain;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
 import org.halvern.model.Masks;
 import org.halvern.model.Times;
@@ -22,6 +23,12 @@ import org.halvern.model.Times;
 final class MaskSearch {
   /** A patient with this rank of birth has none. */
   static final long NO_BIRTH = Long.MAX_VALUE;
+
+  /** A scan of so many places is quicker than asking whether the last one's result still holds. */
+  private static final int SHORT_SCAN = 512;
+
+  private static final int SCANS_BETWEEN_CHECKS = 1 << 12;
+  private static final int NOT_SCANNED = -1;
 
   /** A requirement with its cursor. */
   private static final class Test {
@@ -40,6 +47,11 @@ final class MaskSearch {
     final Test previous;
     long[] mask = {};
     int place;
+
+    /** The cursor at the guard's last scan, and the place that this found. */
+    int scannedFrom = NOT_SCANNED;
+
+    int found;
 
     /** The keys at which the patient's age begins and ends. */
     long ofAge;
@@ -79,6 +91,7 @@ final class MaskSearch {
   private int start;
   private int end;
   private long birth = NO_BIRTH;
+  private int longScans;
 
   /** The places of the first and the last step in the latest match that was found. */
   int firstPlace;
@@ -161,6 +174,7 @@ final class MaskSearch {
 
   private boolean enter(Test test, int earliest) {
     test.place = test.number == 0 ? Math.max(start, earliest) : start;
+    test.scannedFrom = NOT_SCANNED;
     if (test.rule != Requirement.Rule.AGE) {
       return true;
     }
@@ -231,18 +245,43 @@ final class MaskSearch {
       case NEAR, BETWEEN -> {
         int anchor = guard.rule == Requirement.Rule.NEAR ? at : guard.previous.place;
         guard.place = from(anchor, guard.forth, guard.place);
-        int nth = Masks.nth(guard.mask, guard.place, end, guard.tally);
+        int nth =
+            end - start > SHORT_SCAN
+                ? scanIfChanged(guard, /* forwards= */ true)
+                : Masks.nth(guard.mask, guard.place, end, guard.tally);
         yield nth >= end ? end : from(nth, guard.back, at);
       }
       case NOT_NEAR, NOT_BETWEEN -> {
         guard.place = from(at, guard.forth, guard.place);
-        int nth = Masks.nthBefore(guard.mask, guard.place, start, guard.tally);
+        int nth =
+            end - start > SHORT_SCAN
+                ? scanIfChanged(guard, /* forwards= */ false)
+                : Masks.nthBefore(guard.mask, guard.place, start, guard.tally);
         yield nth < start ? 0 : from(nth, guard.back, lateOne(guard).place);
       }
       case WITHIN -> from(at, guard.back, guard.previous.place);
       case AGE -> line.times[line.cellOf(at)] >= guard.tooOld ? end : firstFrom(guard.ofAge, at);
       case STEP -> throw new IllegalArgumentException("a step is no guard");
     };
+  }
+
+  /**
+   * The guard's nth instant from its cursor. That changes only when the cursor passes one, so a
+   * rare guard does not scan the whole history each time that its step moves.
+   */
+  private int scanIfChanged(Test guard, boolean forwards) {
+    if (++longScans % SCANS_BETWEEN_CHECKS == 0) {
+      Cancellation.check();
+    }
+    if (guard.scannedFrom == NOT_SCANNED
+        || Masks.next(guard.mask, guard.scannedFrom, guard.place) < guard.place) {
+      guard.found =
+          forwards
+              ? Masks.nth(guard.mask, guard.place, end, guard.tally)
+              : Masks.nthBefore(guard.mask, guard.place, start, guard.tally);
+    }
+    guard.scannedFrom = guard.place;
+    return guard.found;
   }
 
   /** The first place, from {@code least} on, that lies at least so many seconds after an anchor. */

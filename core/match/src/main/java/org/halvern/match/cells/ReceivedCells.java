@@ -100,14 +100,19 @@ public final class ReceivedCells {
   }
 
   /** Reads the summaries of the patients from one on, and returns the first that it left. */
-  int readSlice(int from, Summaries summaries) {
+  int readSlice(int from, Summaries summaries, Scratch scratch) {
     int to = Math.min(counts.length, from + patientsPerSlice());
     summaries.begin(form, from, to, counts);
     for (int number = 0; number < sections.size(); number++) {
       Cancellation.check();
       Section section = sections.get(number);
       summaries.add(
-          form, number, section.blocks.reader(), section.patients.buffer, section.patients.size());
+          form,
+          number,
+          section.blocks.reader(),
+          section.patients.buffer,
+          section.patients.size(),
+          scratch);
     }
     return to;
   }

@@ -106,7 +106,7 @@ final class Summaries implements AutoCloseable {
    *
    * @param owners the patient of each of its so many summaries
    */
-  void add(CellForm form, int section, ByteSource in, int[] owners, int count) {
+  void add(CellForm form, int section, ByteSource in, int[] owners, int count, Scratch scratch) {
     for (int done = 0, summaries; done < count; done += summaries) {
       summaries = in.readInt();
       checkArgument(
@@ -115,6 +115,10 @@ final class Summaries implements AutoCloseable {
       int blockPlaces = in.readInt();
       if (blockPlaces > 0) {
         checkFits(longsFor(form, 0, 2L * blockPlaces));
+        // A block is held as masks, as labels, and among the slice's.
+        if (longsFor(form, 0, places + 3L * blockPlaces) > Scratch.SHARE_LONGS) {
+          scratch.keepTurn();
+        }
         int fragments = readHolders(in, summaries, owners, done);
         readPlaces(form, in, blockPlaces, fragments);
         if (form.stopsEarly) {
@@ -244,7 +248,9 @@ final class Summaries implements AutoCloseable {
   /** A gateway keeps no patient's times between queries, not even as leftovers. */
   @Override
   public void close() {
-    boolean isUsual = labels.longs() + (records.length + seconds.length) / 2 <= Scratch.SHARE_LONGS;
+    boolean isUsual =
+        labels.longs() + ofBlock.longs() + (records.length + seconds.length) / 2
+            <= Scratch.SHARE_LONGS;
     wipe();
     if (isUsual) {
       SPARES.giveBack(this);

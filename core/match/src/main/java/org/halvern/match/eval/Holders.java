@@ -13,8 +13,9 @@ import org.halvern.model.Times;
  * Which of some {@link Op.Wholes} hold each of some times. That is at most one as a rule, but an
  * evening west of UTC lies both in a span that is dated to that day and in one from the next.
  *
- * <p>Times of one patient and one {@link Datings dating} have a single order, in which each part
- * holds one stretch. So the work is the number of parts for each such group of times.
+ * <p>A part bounds instants and local times. So it holds one stretch of any <em>chain</em>: times
+ * of one patient and one {@link Datings kind} that rise in both. The work is the number of parts
+ * for each chain. Those are few, even if a load has moved each date by another number of hours.
  *
  * <p>Some hours from a date alone lie past a dated end, and can still lie before a timed start of
  * that same day. They would fall between two such parts, so they count as a time of day until they
@@ -22,7 +23,7 @@ import org.halvern.model.Times;
  */
 final class Holders {
   private static final int NONE = -1;
-  private static final int LONGS_PER_TIME = 3;
+  private static final int LONGS_PER_TIME = 4;
 
   private final Rows wholes;
   private final Column times;
@@ -35,8 +36,11 @@ final class Holders {
   /** Each has a holder in its upper half, and the link to the one before in its lower. */
   private final LongArrayList links = new LongArrayList();
 
-  /** The numbers of the times, by patient, dating and instant. */
+  /** The numbers of the times, by patient, kind, chain and instant. */
   private final int[] order;
+
+  /** For each time, its chain among those of its patient and kind. */
+  private final int[] chains;
 
   Holders(Rows wholes, Column times, int size, Scratch scratch) {
     this.wholes = wholes;
@@ -46,7 +50,9 @@ final class Holders {
     scratch.charge((long) LONGS_PER_TIME * size);
     lastLinks = scratch.longs(size);
     Arrays.fill(lastLinks, 0, size, NONE);
-    order = IndirectSort.mergesort(0, size, this::compare);
+    chains = new int[size];
+    int[] byInstant = IndirectSort.mergesort(0, size, this::compare);
+    order = splitIntoChains(byInstant) ? IndirectSort.mergesort(0, size, this::compare) : byInstant;
     LongArrayList stretches = new LongArrayList();
     for (int from = 0, to = 0, first = 0; from < size; from = to) {
       Cancellation.check();
@@ -121,18 +127,51 @@ final class Holders {
     return (int) links.get(link);
   }
 
+  /** Puts each time into the first chain that it can follow. False if that is always the first. */
+  private boolean splitIntoChains(int[] byInstant) {
+    boolean hasSplit = false;
+    LongArrayList lastLocals = new LongArrayList();
+    for (int at = 0; at < size; at++) {
+      int time = byInstant[at];
+      if (at > 0 && compareKinds(byInstant[at - 1], time) != 0) {
+        lastLocals.elementsCount = 0;
+      }
+      long local = localOf(time);
+      int chain = 0;
+      while (chain < lastLocals.size() && lastLocals.get(chain) > local) {
+        chain++;
+      }
+      lastLocals.resize(Math.max(lastLocals.size(), chain + 1));
+      lastLocals.set(chain, local);
+      chains[time] = chain;
+      hasSplit |= chain > 0;
+    }
+    return hasSplit;
+  }
+
   private int compare(int one, int other) {
     int byGroup = compareGroups(one, other);
-    return byGroup != 0 ? byGroup : Long.compare(times.get(one), times.get(other));
+    int byInstant = byGroup != 0 ? byGroup : Long.compare(times.get(one), times.get(other));
+    return byInstant != 0 ? byInstant : Long.compare(localOf(one), localOf(other));
   }
 
   private int compareGroups(int one, int other) {
+    int byKind = compareKinds(one, other);
+    return byKind != 0 ? byKind : Integer.compare(chains[one], chains[other]);
+  }
+
+  private int compareKinds(int one, int other) {
     int byLane = Integer.compare(Keys.lane(times.get(one)), Keys.lane(times.get(other)));
     if (byLane != 0) {
       return byLane;
     }
-    int byDating = Long.compare(times.dating(one), times.dating(other));
-    return byDating != 0 ? byDating : Boolean.compare(isBetweenDates(one), isBetweenDates(other));
+    int byKind =
+        Integer.compare(Datings.kind(times.dating(one)), Datings.kind(times.dating(other)));
+    return byKind != 0 ? byKind : Boolean.compare(isBetweenDates(one), isBetweenDates(other));
+  }
+
+  private long localOf(int time) {
+    return Datings.local(Keys.time(times.get(time)), times.dating(time));
   }
 
   private boolean isBetweenDates(int time) {
@@ -142,17 +181,16 @@ final class Holders {
   /** Links a span to the times of one group that it holds, once each however its parts overlap. */
   private void linkToHeld(int whole, int from, int to, LongArrayList stretches) {
     long origin = Keys.origin(wholes.starts[whole]);
-    long dating = times.dating(order[from]);
     List<SpanPart> parts = SpanPart.of(wholes, whole);
-    long latest = Keys.NEVER;
-    if (isBetweenDates(order[from])) {
-      latest = latestReach(parts, dating);
-      dating = Datings.asTimed(dating);
+    boolean asTimed = isBetweenDates(order[from]);
+    int pastAll = asTimed ? from : to;
+    for (int part = 0; asTimed && part < parts.size(); part++) {
+      pastAll = firstBeyond(parts.get(part).end(), origin, /* asTimed= */ false, pastAll, to);
     }
     stretches.elementsCount = 0;
     for (SpanPart part : parts) {
-      int first = firstFrom(origin + part.start().reach(dating), from, to);
-      int past = firstFrom(origin + Math.min(part.end().reach(dating), latest) + 1, first, to);
+      int first = firstBeyond(part.start(), origin, asTimed, from, pastAll);
+      int past = firstBeyond(part.end(), origin, asTimed, first, pastAll);
       if (first < past) {
         stretches.add(pair(first, past));
       }
@@ -167,23 +205,25 @@ final class Holders {
     }
   }
 
-  private static long latestReach(List<SpanPart> parts, long dating) {
-    long latest = -Keys.NEVER;
-    for (SpanPart part : parts) {
-      latest = Math.max(latest, part.end().reach(dating));
-    }
-    return latest;
-  }
-
   private static long pair(int upper, int lower) {
     return ((long) upper << Integer.SIZE) | Integer.toUnsignedLong(lower);
   }
 
-  /** The first place in a stretch of the order whose time is at or after the key. */
-  private int firstFrom(long key, int from, int to) {
+  /** The first place in a stretch of a chain whose time a start admits, or an end does not. */
+  private int firstBeyond(Edge edge, long origin, boolean asTimed, int from, int to) {
     int low = from;
+    long lastDating = Long.MIN_VALUE;
+    long key = 0;
     for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;
+      long dating = times.dating(order[middle]);
+      if (dating != lastDating) {
+        lastDating = dating;
+        key =
+            origin
+                + edge.reach(asTimed ? Datings.asTimed(dating) : dating)
+                + (edge.isEnd() ? 1 : 0);
+      }
       if (times.get(order[middle]) < key) {
         low = middle + 1;
       } else {

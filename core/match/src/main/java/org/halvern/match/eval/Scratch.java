@@ -20,7 +20,8 @@ import org.halvern.model.Spares;
  *
  * <p>It also bounds the heap that queries take. A batch has a <em>share</em>. One that outgrows it
  * is started again with fewer patients. A single patient who outgrows it waits until no other such
- * batch is running in this process.
+ * batch is running in this process. Whoever keeps such a batch's arrays in objects of their own
+ * must either drop them before the next batch, or {@link #keepTurn}.
  */
 public final class Scratch implements AutoCloseable {
   /** Longer arrays are one dense patient's, and are left to the collector. */
@@ -31,6 +32,9 @@ public final class Scratch implements AutoCloseable {
    */
   public static final int MOST_INSTANTS =
       (int) Math.min(1 << 28, HeapShare.INSTANTS.bytes() / Long.BYTES);
+
+  /** Only one patient at a time takes so much, with all the masks over their instants. */
+  private static final long MOST_MASKED_LONGS = 3L * MOST_INSTANTS;
 
   private static final int KEPT_LONGS = 1 << 19;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -59,6 +63,7 @@ public final class Scratch implements AutoCloseable {
   private long limit = SHARE_LONGS;
   private boolean isDivisible;
   private boolean isBeyondShare;
+  private boolean keepsTurn;
 
   private static final class TooLarge extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -117,6 +122,27 @@ public final class Scratch implements AutoCloseable {
       awaitOtherDensePatients();
       isBeyondShare = true;
     }
+  }
+
+  /** Whether the last batch was of one patient, who has outgrown the share. */
+  public boolean isBeyondShare() {
+    return isBeyondShare;
+  }
+
+  /** Lets no other thread outgrow its share until this is closed. */
+  public void keepTurn() {
+    if (!keepsTurn) {
+      awaitOtherDensePatients();
+      keepsTurn = true;
+    }
+  }
+
+  /** Counts all that a batch's keys and masks are about to take, of which some is charged. */
+  public void chargeMasked(long longs, long charged) {
+    if (longs > MOST_MASKED_LONGS) {
+      throw tooDense();
+    }
+    charge(Math.max(0, longs - charged));
   }
 
   private static void awaitOtherDensePatients() {
@@ -180,14 +206,17 @@ public final class Scratch implements AutoCloseable {
   /** Refuses a single patient who needs more than the limit. Several are tried again apart. */
   public void checkFits(long instants) {
     if (instants > MOST_INSTANTS) {
-      if (isDivisible) {
-        throw new TooLarge();
-      }
-      throw new Refusal(
-          ErrorCode.TOO_COSTLY,
-          "one patient has too many events for this query: a node's heap allows %,d instants, and fewer spans or counted rows. Narrow its selectors, or give the site's replicas and the gateways more heap"
-              .formatted(MOST_INSTANTS));
+      throw tooDense();
     }
+  }
+
+  private RuntimeException tooDense() {
+    return isDivisible
+        ? new TooLarge()
+        : new Refusal(
+            ErrorCode.TOO_COSTLY,
+            "one patient has too many events for this query: a node's heap allows %,d instants, and fewer spans, counted rows or instants under many guards. Narrow its selectors, or give the site's replicas and the gateways more heap"
+                .formatted(MOST_INSTANTS));
   }
 
   private void reset() {
@@ -217,6 +246,10 @@ public final class Scratch implements AutoCloseable {
   @Override
   public void close() {
     reset();
+    if (keepsTurn) {
+      keepsTurn = false;
+      BEYOND_SHARE.unlock();
+    }
     SPARES.giveBack(this);
   }
 }

@@ -87,7 +87,9 @@ public final class QueryPlanner {
     return isDated ? Planner.Output.DATED_INDEX : Planner.Output.INDEX;
   }
 
-  /** Only a sex is seen after the day of AS OF, so clipping to that day takes no other start away. */
+  /**
+   * Only a sex is seen after the day of AS OF, so clipping to that day takes no other start away.
+   */
   private static Pattern.Periods forStarts(Pattern.Periods periods, Query query) {
     Range cut = query.scale().through(query.asOf());
     boolean isOnlyCut =
@@ -97,7 +99,9 @@ public final class QueryPlanner {
               periods.clip().equals(Range.ALWAYS) && periods.clipDates().equals(cut);
           case INSTANTS -> false;
         };
-    return isOnlyCut && Patterns.heads(periods.entries()).allMatch(head -> NamedSexes.in(head).isEmpty()) && !Patterns.startsWith(periods.entries(), Pattern.Periods.class::isInstance)
+    return isOnlyCut
+            && Patterns.heads(periods.entries()).allMatch(head -> NamedSexes.in(head).isEmpty())
+            && !Patterns.startsWith(periods.entries(), Pattern.Periods.class::isInstance)
         ? periods.withClips(Range.ALWAYS, Range.ALWAYS)
         : periods;
   }

@@ -87,10 +87,13 @@ final class CellAnswers implements Answers {
           asked.ordinals.length,
           eventsPerPatient,
           (from, to) -> {
-            reader.readTogether(read, form.shift, form.masksHeld(), writer.batch);
+            reader.readTogether(read, form.shift, form.masksHeld(), writer.batch());
             Rows births = form.testsAges() ? reader.evaluator.rows(form.chain.birth()) : Rows.NONE;
             writer.add(
                 from, to, form.hasWeeks ? read(asked.weeksAt, from, to, weeks) : null, births);
+            if (reader.scratch.isBeyondShare()) {
+              writer.dropBatch();
+            }
           });
       for (int range = 0; range < task.asked.ranges(); range++) {
         pieces[task.asked.firstRange + range][task.stretch] = writer.finish(range);

@@ -121,7 +121,10 @@ record Derivation(Selector stored, boolean written, boolean atEnd, List<Predicat
   Optional<Event> apply(Event event, DateCut cut) {
     Event seen = written ? AsWritten.of(event) : event;
     return (atEnd ? seen.atEnd() : Optional.of(seen))
-        .filter(each -> (cut.shows(seen.localDate()) && cut.shows(each.localDate())) || (!atEnd && cut.spares(seen.code())))
+        .filter(
+            each ->
+                (cut.shows(seen.localDate()) && cut.shows(each.localDate()))
+                    || (!atEnd && cut.spares(seen.code())))
         .filter(each -> tests.stream().allMatch(test -> test.test(each)));
   }
 }

@@ -157,7 +157,8 @@ public final class MaskedKeys {
   }
 
   /** The guard hears of a long list before most of it is read. */
-  private void readGuarded(Timelines.Selection selection, Timelines.Batch batch, int limit, LongArrayList own) {
+  private void readGuarded(
+      Timelines.Selection selection, Timelines.Batch batch, int limit, LongArrayList own) {
     for (long room = UNGUARDED_KEYS; ; room *= 8) {
       own.elementsCount = 0;
       selection.read(batch, Timelines.Extent.ALL, (int) Math.min(room, limit), own);

@@ -39,8 +39,7 @@ public record Demographics(Optional<String> sex, OptionalInt age, int year) {
   }
 
   private static Optional<String> sex(Collection<Event> own) {
-    List<String> codes =
-        own.stream().map(Event::code).toList();
+    List<String> codes = own.stream().map(Event::code).toList();
     List<String> sexes = SEXES.stream().filter(sex -> codes.contains(SEX_PREFIX + sex)).toList();
     return sexes.size() == 1 ? Optional.of(sexes.getFirst()) : Optional.empty();
   }

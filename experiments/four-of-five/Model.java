@@ -30,7 +30,9 @@ public final class Model {
   static final int ELECTIONS = NODES * FIELDS;
   static final int TERMS = ELECTIONS + 1; // By election.
   static final int PROPOSALS = ELECTIONS + 2;
-  static final int COMMITTED = ELECTIONS + 3;
+  static final int COMMITTED = ELECTIONS + 3; // What must never be lost.
+  static final int MARK = ELECTIONS + 4; // What the sites have been told of.
+  static final int TOLD = ELECTIONS + 5; // The election of the leader that told them, and its length.
 
   static Set<String> options;
   static int mostElections;
@@ -52,7 +54,7 @@ public final class Model {
     mostProposals = Integer.parseInt(words[1]);
     rollbacks = Integer.parseInt(words[2]);
     options = Set.copyOf(List.of(words).subList(3, words.length));
-    long[] start = new long[COMMITTED + 1];
+    long[] start = new long[TOLD + 1];
     for (int node = 0; node < NODES; node++) {
       start[node * FIELDS + FIRST_HEARD] = 1;
     }
@@ -76,6 +78,7 @@ public final class Model {
     for (int n = 0; n < NODES; n++) {
       if (get(s, n, VERIFIED) == 1) {
         propose(s, n);
+        tellSite(s, n);
         for (int follower = 0; follower < NODES; follower++) {
           replicate(s, n, follower);
         }
@@ -83,7 +86,7 @@ public final class Model {
         verify(s, n);
       }
       if (get(s, n, WON) != 0) {
-        for (int follower = 0; follower < rollbacks; follower++) {
+        for (int follower = 0; follower < NODES; follower++) {
           countNewStart(s, n, follower);
         }
         long[] next = s.clone();
@@ -96,8 +99,8 @@ public final class Model {
     }
     for (int n = 0; n < NODES && s[ELECTIONS] < mostElections; n++) {
       for (long term = get(s, n, TERM) + 1; term <= mostElections; term++) {
-        for (int voters = 0; voters < 1 << NODES && isAboveEnough(s, term); voters++) {
-          if (Integer.bitCount(voters) == MAJORITY && has(voters, n)) {
+        for (int voters = 0; voters < 1 << NODES; voters++) {
+          if (Integer.bitCount(voters) == MAJORITY && has(voters, n) && isAboveEnough(s, term, voters)) {
             elect(s, n, term, voters);
           }
         }
@@ -106,7 +109,7 @@ public final class Model {
   }
 
   /** A candidate stands only in a term above those of the nodes that let it campaign. */
-  static boolean isAboveEnough(long[] s, long term) {
+  static boolean isAboveEnough(long[] s, long term, int voters) {
     int below = 0;
     int unbroken = 0;
     for (int n = 0; n < NODES; n++) {
@@ -116,8 +119,13 @@ public final class Model {
       }
     }
     return options.contains("any-term")
+        || (options.contains("sites") && areBelow(s, voters, term))
         || below >= (options.contains("four") ? 4 : NODES)
         || (options.contains("unbroken") && unbroken >= MAJORITY);
+  }
+
+  static boolean areBelow(long[] s, int nodes, long term) {
+    return IntStream.range(0, NODES).allMatch(n -> !has(nodes, n) || get(s, n, TERM) < term);
   }
 
   /** Lost elections only raise terms, so a candidate may take any higher term. */
@@ -139,12 +147,14 @@ public final class Model {
     step(next, candidate + " wins term " + term + " with " + names(voters));
   }
 
-  /** The rules by which a winner may lead without hearing every site. */
+  /** The rules by which a winner may lead. Only the last hears any site. */
   static void verify(long[] s, int winner) {
     long end = end(s, get(s, winner, LOG));
     int covered = 0;
     int unbroken = 0;
+    int backers = 0;
     for (int n = 0; n < NODES; n++) {
+      backers |= follows(s, n, winner) ? 1 << n : 0;
       if (end(s, get(s, n, LOG)) <= end && follows(s, n, winner)) {
         covered |= 1 << n;
         long heard = get(s, n, FIRST_HEARD) - 1;
@@ -155,6 +165,21 @@ public final class Model {
     leadWithAny(s, winner, "unbroken", MAJORITY, unbroken);
     leadWithAny(s, winner, "all", NODES, covered);
     leadWithAny(s, winner, "four", 4, covered);
+    if (options.contains("sites") && holds(get(s, winner, LOG), s[MARK])) {
+      leadWithAny(s, winner, "sites", options.contains("unbacked") ? 1 : MAJORITY, backers);
+    }
+  }
+
+  /** The answer may have been long on its way, so its leader may be deposed by now. */
+  static void tellSite(long[] s, int leader) {
+    long log = get(s, leader, LOG);
+    long told = prefix(log, heldBy(s, leader, MAJORITY));
+    if (options.contains("witness") && isOwn(s, leader, told) && holds(told, s[MARK])) {
+      long[] next = s.clone();
+      next[MARK] = told;
+      next[TOLD] = get(s, leader, WON) << 4 | (options.contains("no-last-call") ? 0 : length(log));
+      step(next, leader + " tells a site");
+    }
   }
 
   static void leadWithAny(long[] s, int winner, String rule, int needed, int among) {
@@ -179,6 +204,9 @@ public final class Model {
     for (int n = 0; n < NODES; n++) {
       if (has(followers, n) && n != winner) {
         enter(next, n, get(s, winner, TERM));
+      } else if (options.contains("sites") && get(s, n, TERM) < get(s, winner, TERM)) {
+        // It has not followed the winner by now. The other rules are safe even if it counts.
+        set(next, n, UNCOUNTED, get(s, n, UNCOUNTED) | 1L << get(s, winner, WON));
       }
     }
     set(next, winner, VERIFIED, 1);
@@ -237,7 +265,9 @@ public final class Model {
     long own = get(s, n, LOG);
     for (int i = 0; i < Math.min(length(log), length(own)); i++) {
       // Raft takes entries of one term and place for the same, with all that comes before them.
-      if (termOf(s, nibble(log, i)) == termOf(s, nibble(own, i))
+      // If only acts count, the comparison of hashes is taken to replace such a follower's log.
+      if (!onlyActsCount()
+          && termOf(s, nibble(log, i)) == termOf(s, nibble(own, i))
           && !Arrays.equals(dataIn(log, i + 1), dataIn(own, i + 1))) {
         throw new Loss(n + " takes its own entries for those of " + leader);
       }
@@ -248,28 +278,79 @@ public final class Model {
     int shift = 4 * (int) get(s, leader, WON);
     set(next, n, ACKS, get(s, n, ACKS) & ~(15L << shift) | (long) length(log) << shift);
     hear(next, n, leader);
+    // What it committed earlier may have been given up, unless that was acknowledged.
+    if (onlyActsCount() && heldBy(next, leader, MAJORITY) > heldBy(s, leader, MAJORITY)) {
+      requireKept(s, leader, log);
+    }
     step(next, leader + " sends its log to " + n);
   }
 
   /** Each acknowledgment covers an entry of the leader's own term. */
   static void commit(long[] s, int leader) {
     long log = get(s, leader, LOG);
-    int[] lengths = new int[NODES];
-    for (int n = 0; n < NODES; n++) {
-      lengths[n] = n == leader ? length(log) : nibble(get(s, n, ACKS), (int) get(s, leader, WON));
+    long committed = prefix(log, heldBy(s, leader, MAJORITY));
+    if (!onlyActsCount()) {
+      requireKept(s, leader, committed);
+      acknowledge(s, leader, committed);
     }
-    Arrays.sort(lengths);
-    int length = lengths[NODES / 2];
-    int[] data = dataIn(log, length);
-    int[] before = dataIn(s[COMMITTED], length(s[COMMITTED]));
-    int shared = Math.min(data.length, before.length);
-    if (!Arrays.equals(data, 0, shared, before, 0, shared)) {
+    if (options.contains("one-round")) {
+      acknowledge(s, leader, prefix(log, heldBy(s, leader, MAJORITY + 1)));
+    } else if (options.contains("spare")
+        && IntStream.range(0, NODES).filter(n -> holds(get(s, n, LOG), committed)).count()
+            > MAJORITY) {
+      acknowledge(s, leader, committed);
+    }
+    if (s[TOLD] >> 4 == get(s, leader, WON) && length(committed) > (s[TOLD] & 15)) {
+      acknowledge(s, leader, s[MARK]);
+    }
+  }
+
+  static void requireKept(long[] s, int leader, long entries) {
+    if (!holds(entries, s[COMMITTED]) && !holds(s[COMMITTED], entries)) {
       throw new Loss(leader + " commits over an acknowledged entry");
     }
-    // A client hears of an entry only once its leader has committed a proposal of its own.
-    if (data.length > before.length && data[data.length - 1] % DATA == get(s, leader, WON)) {
-      s[COMMITTED] = log & (1L << 4 * length) - 1;
+  }
+
+  static boolean onlyActsCount() {
+    return options.contains("spare") || options.contains("witness");
+  }
+
+  static void acknowledge(long[] s, int leader, long entries) {
+    if (isOwn(s, leader, entries) && !holds(s[COMMITTED], entries)) {
+      requireKept(s, leader, entries);
+      s[COMMITTED] = entries;
     }
+  }
+
+  /** A client hears of an entry only once its leader has committed a proposal of its own. */
+  static boolean isOwn(long[] s, int leader, long entries) {
+    int[] data = dataIn(entries, length(entries));
+    return data.length > 0 && data[data.length - 1] % DATA == get(s, leader, WON);
+  }
+
+  /** How much of its log the leader believes so many nodes to have. */
+  static int heldBy(long[] s, int leader, int nodes) {
+    int[] lengths = new int[NODES];
+    for (int n = 0; n < NODES; n++) {
+      lengths[n] =
+          n == leader
+              ? length(get(s, n, LOG))
+              : nibble(get(s, n, ACKS), (int) get(s, leader, WON));
+    }
+    Arrays.sort(lengths);
+    return lengths[NODES - nodes];
+  }
+
+  static long prefix(long log, int length) {
+    return log & (1L << 4 * length) - 1;
+  }
+
+  /** Whether the log begins with all proposals of the other. */
+  static boolean holds(long log, long other) {
+    int[] data = dataIn(log, length(log));
+    int[] wanted = dataIn(other, length(other));
+    return wanted.length <= data.length
+        && Arrays.equals(data, 0, wanted.length, wanted, 0, wanted.length);
   }
 
   /** A disk can go back to any earlier state, once. */

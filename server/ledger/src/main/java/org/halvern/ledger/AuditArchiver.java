@@ -74,6 +74,7 @@ record AuditArchiver(Ledger ledger, AuditTrail trail) {
             .filter(known -> known.getLast() == last && known.getSha256().equals(sha256))
             .findAny();
     if (done.isPresent()) {
+      ledger.protectEarlierAct();
       return done.get();
     }
     HashingOutputStream hashed =

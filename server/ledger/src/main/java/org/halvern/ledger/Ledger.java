@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Result;
 
 /** Carries one command to the ledger. Tests put a state machine directly behind it. */
@@ -37,6 +38,11 @@ interface Ledger {
   /** For a command whose late duplicate would do harm: the ledger applies it once. */
   default Result callOnce(Command.Builder command) {
     return call(once(command));
+  }
+
+  /** For a request that finds its act done. It refuses until the act is safe from a rollback. */
+  default void protectEarlierAct() {
+    var _ = call(Command.newBuilder().setNote(Nothing.getDefaultInstance()).setRepeatsAct(true));
   }
 
   static Command.Builder once(Command.Builder command) {

@@ -52,6 +52,11 @@ public final class LedgerAdmin {
     return new LedgerAdmin(ledger, trail, () -> key);
   }
 
+  /** See {@link Ledger#protectEarlierAct}. */
+  public void protectEarlierAct() {
+    ledger.protectEarlierAct();
+  }
+
   public Overview overview() {
     return ledger.call(Command.newBuilder().setOverview(NOTHING)).getOverview();
   }

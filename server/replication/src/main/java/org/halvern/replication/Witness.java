@@ -75,7 +75,8 @@ public interface Witness {
 
   /**
    * Whether four of five replicas may do without the {@link #thorough} answer. That is safe against
-   * one rolled-back disk, where hearing all five is safe against two.
+   * one rolled-back disk, where hearing all five is safe against two. Such a witness does not know
+   * of every entry, so its answer never stands in for the fourth.
    */
   default boolean trustsFourOfFive() {
     return false;
@@ -88,4 +89,14 @@ public interface Witness {
    * @throws IOException if that cannot be made safe now, so that it does not lead
    */
   default void relyOnFourOfFive() throws IOException {}
+
+  /**
+   * Returns only if an admin lets too few replicas elect a leader, though a disk may have gone
+   * back.
+   *
+   * @throws IOException that says what to start
+   */
+  default void excuseTooFew() throws IOException {
+    throw new IOException("after a restart it needs more of its replicas");
+  }
 }

@@ -32,7 +32,6 @@ class FourOfFiveTest {
   @BeforeEach
   void foundAndCopyB() throws IOException {
     group = TestGroup.found(root, 5, Tuning.DEFAULT);
-    group.trustsFourOfFive = true;
     group.write(1);
     group.awaitAgreement();
     idOfB = group.memberId("b");
@@ -59,6 +58,22 @@ class FourOfFiveTest {
     group.write(1);
     group.awaitAgreement();
     group.start("a");
+    group.awaitAgreement();
+  }
+
+  @Test
+  void aWitnessThatWasNotToldOfAWriteDoesNotStandInForTheFourth() throws IOException {
+    Mark floor = group.floor.get();
+    group.write(3);
+    stopAllAndRollBackB();
+    group.floor.set(floor);
+    group.witnessCutOff = false;
+
+    group.start("b", "d", "e");
+    never("three lead without the write", group::hasLeader);
+    group.start("c");
+
+    group.write(1);
     group.awaitAgreement();
   }
 
@@ -178,8 +193,10 @@ class FourOfFiveTest {
     group.awaitAgreement();
   }
 
+  /** Until now, three that have restarted elect with the witness, as a site's replicas do. */
   private void stopAllAndRollBackB() throws IOException {
     group.kill(group.runningNodes());
+    group.trustsFourOfFive = true;
     Mishaps.rollBack(root.resolve("copy"), group.dataDir("b"), idOfB);
     group.witnessCutOff = true;
   }

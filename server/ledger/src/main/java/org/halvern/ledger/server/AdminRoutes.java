@@ -188,6 +188,7 @@ final class AdminRoutes {
     Overview ledger = admin.overview();
     Optional<Holdings> left = LossSurvey.whatIsLeft(node, lost, ledger);
     if (left.isEmpty()) {
+      admin.protectEarlierAct();
       Json.send(request, 200, describe(lost));
       return;
     }
@@ -213,6 +214,7 @@ final class AdminRoutes {
       if (admin.standing(site).getLosses() == lost.getLosses()) {
         throw refusal;
       }
+      admin.protectEarlierAct();
     }
     // The site gets its new version once it has a leader and has reported what it holds.
     Predicate<Standing> hasReported =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Definition;
+import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.PageRun;
 import org.halvern.ledger.wire.ReadPages;
 import org.halvern.ledger.wire.Refused;
@@ -41,6 +43,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final LedgerMachine machine;
   private final Reviewer reviewer;
   private final WitnessQuorum witnesses;
+  private final Safekeeping safekeeping;
   private final CommandFacts facts;
   private final CommandQueue own;
 
@@ -65,6 +68,8 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     this.own = own;
     this.relayed = relayed;
     facts = new CommandFacts(node.directory(), replica, reviewer);
+    safekeeping = new Safekeeping(node, replica, machine, reviewer, witnesses);
+    node.rpcServer().handleBlocking(LedgerMethods.HOLD, (mark, _) -> safekeeping.hold(mark));
   }
 
   @Override
@@ -125,6 +130,8 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
         && machine.isJoining(command.getSite())
         && !witnesses.tellMost()) {
       return awaitingSites("site " + command.getSite() + " joins");
+    } else if (command.hasSetVocabulary() && !witnesses.tellMost()) {
+      return awaitingSites("a vocabulary is loaded");
     }
     return commit(facts.withTurnChecked(command), queue, call);
   }
@@ -169,6 +176,10 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     try {
       CommandQueue.Committed committed =
           outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
+      Optional<String> lack = safekeeping.protect(command, committed);
+      if (lack.isPresent()) {
+        return refusing(ErrorCode.UNAVAILABLE, lack.get());
+      }
       return Reply.newBuilder()
           .setResult(committed.result())
           .setSeen(machine.seal(committed.mark()));

@@ -103,11 +103,24 @@ record HeardReplicas(
         up.isEmpty()
             ? "or most replicas of the sites " + awaitedSites
             : "since a former replica of the sites " + up + " may know more than the present ones";
+    return needOfNodes(cluster) + ", " + need + start(silentLedgerNodes);
+  }
+
+  /** Likewise for a ledger of five, for whose nodes no site can stand in. */
+  static String adviceOnLedger(ClusterConfig cluster, List<String> silentLedgerNodes) {
+    return needOfNodes(cluster)
+        + ", and one that has left cluster.yaml counts until it has lost its seat"
+        + start(silentLedgerNodes);
+  }
+
+  private static String needOfNodes(ClusterConfig cluster) {
     return "after a restart it needs "
         + (cluster.nodes(Role.LEDGER).size() == 5 ? "four ledger nodes with their data, or " : "")
-        + "every ledger node (one may start on an empty folder, which loses entries only if another's disk went back in time), "
-        + need
-        + (silentLedgerNodes.isEmpty() ? "" : "; start " + String.join(", ", silentLedgerNodes));
+        + "every ledger node (one may start on an empty folder, which loses entries only if another's disk went back in time)";
+  }
+
+  private static String start(List<String> nodes) {
+    return nodes.isEmpty() ? "" : "; start " + String.join(", ", nodes);
   }
 
   boolean areAllUp(String site) {

@@ -30,6 +30,7 @@ import org.halvern.node.auth.Principal;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.replication.BackupFile;
+import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.Replicas;
 
@@ -141,10 +142,16 @@ record RebuildRoutes(
             .build();
     var facts = new CommandFacts(node.directory(), replica, reviewer);
     Result result = reviewer.commit(facts.withTurnChecked(facts.withKey(command)).toBuilder());
+    Mark applied = replica.applied();
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());
     }
     var _ = witnesses.tell(Duration.ofSeconds(1));
+    // It does without the silent sites, so it cannot need them.
+    if (witnesses.includeSite(testimonies)
+        && !new Safekeeping(node, replica, machine, reviewer, witnesses).keepSpareCopy(applied)) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, Safekeeping.NO_SPARE_COPY);
+    }
     Json.send(
         request,
         200,

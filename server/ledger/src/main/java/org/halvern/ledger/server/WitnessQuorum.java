@@ -3,10 +3,12 @@ package org.halvern.ledger.server;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,23 +54,24 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
   }
 
   private <Q> Set<String> tell(RpcMethod<Q, Testimony> method, Q request, Duration timeout) {
-    ClusterConfig cluster = node.cluster();
-    var heard = SiteWitness.ask(node, cluster.nodes(), method, request, timeout);
-    return new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum();
+    return sitesAmong(SiteWitness.ask(node, node.cluster().nodes(), method, request, timeout));
   }
 
   /** Whether most of the sites in snapshots now witness all that the ledger has committed. */
   boolean tellMost() {
+    return tellMembers(WitnessQuorum::areMost);
+  }
+
+  /** Whether one of them does. */
+  boolean tellOne() {
+    return tellMembers((told, members) -> !Collections.disjoint(told, members));
+  }
+
+  private boolean tellMembers(BiPredicate<Set<String>, Set<String>> suffice) {
     ClusterConfig cluster = node.cluster();
-    Set<String> members =
-        Set.copyOf(
-            Sets.filter(unretired(), site -> machine.isKnown(site) && !machine.isJoining(site)));
+    Set<String> members = members();
     Predicate<Map<NodeConfig, Testimony>> enough =
-        heard ->
-            members.isEmpty()
-                || areMost(
-                    new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum(),
-                    members);
+        heard -> members.isEmpty() || suffice.test(sitesAmong(heard), members);
     return enough.test(
         SiteWitness.ask(
             node,
@@ -77,6 +80,20 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
             Nothing.getDefaultInstance(),
             SiteWitness.LONG_TIMEOUT,
             enough));
+  }
+
+  /** Whether most replicas of some site in snapshots are among these. */
+  boolean includeSite(Map<NodeConfig, Testimony> heard) {
+    return !Collections.disjoint(sitesAmong(heard), members());
+  }
+
+  private Set<String> sitesAmong(Map<NodeConfig, Testimony> heard) {
+    return new HeardReplicas(node.cluster(), heard, machine::replicasOf).sitesWithQuorum();
+  }
+
+  private Set<String> members() {
+    return Set.copyOf(
+        Sets.filter(unretired(), site -> machine.isKnown(site) && !machine.isJoining(site)));
   }
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */

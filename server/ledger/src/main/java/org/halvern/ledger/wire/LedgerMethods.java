@@ -32,6 +32,10 @@ public final class LedgerMethods {
   public static final RpcMethod<Nothing, Nothing> NOTE_BREAK =
       RpcMethod.unary("ledger.v6/NoteBreak", Nothing.parser(), Nothing.parser(), Role.LEDGER);
 
+  /** Served by ledger nodes: it answers once it has applied that entry. Since release 0.7.0. */
+  public static final RpcMethod<Seen, Nothing> HOLD =
+      RpcMethod.unary("ledger.v6/Hold", Seen.parser(), Nothing.parser(), Role.LEDGER);
+
   /**
    * Served by every node: it calls the ledger, and syncs the mark of the answer. Telling it a mark
    * instead could overwrite one that the ledger has forgotten.

@@ -166,6 +166,7 @@ public final class FloorGate {
     var check =
         new RollbackCheck(
             context.peers().group().size(), member.hasJustWon(), usual.trustsFourOfFive());
+    Witness inFull = check.hasJustWon() ? thorough::floorForElection : thorough;
     return switch (check.find(context.peers(), member::standing, this::noteTerm)) {
       case WHOLE -> usual;
       case WHOLE_UNLESS_TWO_FORGOT ->
@@ -175,8 +176,15 @@ public final class FloorGate {
             }
             return usual.floor();
           };
-      case UNSURE ->
-          () -> floorOrLack(check.hasJustWon() ? thorough::floorForElection : thorough, usual);
+      case UNSURE -> () -> floorOrLack(inFull, usual);
+      case TOO_FEW ->
+          () ->
+              floorOrLack(
+                  () -> {
+                    usual.excuseTooFew();
+                    return inFull.floor();
+                  },
+                  usual);
     };
   }
 

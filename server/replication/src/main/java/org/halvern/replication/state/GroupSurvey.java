@@ -37,7 +37,7 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
               + " changed dataDir. If the folders are really gone, restore a backup with \"halvern"
               + " restore\", and if it is old, run \"halvern accept-loss\"");
 
-  private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Comparator<LogEnd> BY_END =
       Comparator.comparingLong(LogEnd::getTerm).thenComparingLong(LogEnd::getIndex);

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.halvern.node.Deadline;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Peers;
@@ -38,7 +39,12 @@ record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
 
     /** Only four of five back it, and the fifth may hold what two of them have forgotten. */
     WHOLE_UNLESS_TWO_FORGOT,
-    UNSURE
+
+    /** Only the witness can tell. */
+    UNSURE,
+
+    /** Another replica may hold, or go on to commit, what the witness has not been told of. */
+    TOO_FEW
   }
 
   private static final Duration POLL = Duration.ofMillis(20);
@@ -52,10 +58,10 @@ record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
     Map<String, CompletableFuture<PeerReply>> asked = new HashMap<>(GroupSurvey.askAll(peers));
     Map<String, Standing> answers = new HashMap<>();
     Deadline forAnswers = Deadline.after(Timing.HEARTBEAT);
+    Deadline forLateAnswers = Deadline.after(GroupSurvey.TIMEOUT);
     Deadline forBacking = Deadline.after(Timing.SHORTEST_ELECTION_TIMEOUT);
     while (true) {
-      boolean noMoreAnswer =
-          forAnswers.passed() || asked.values().stream().allMatch(CompletableFuture::isDone);
+      boolean allAreDone = asked.values().stream().allMatch(CompletableFuture::isDone);
       asked.forEach(
           (node, reply) -> {
             if (reply.state() == Future.State.SUCCESS) {
@@ -68,7 +74,10 @@ record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
           .forEach(peer -> terms.accept(peer.getVote().getTerm()));
       Finding found = find(own, List.copyOf(answers.values()));
       Set<String> undecided = Maps.filterValues(answers, peer -> mayYetBack(peer, own)).keySet();
-      if (found == Finding.WHOLE || (undecided.isEmpty() ? noMoreAnswer : forBacking.passed())) {
+      // The other findings cost the ledger an election or a review, which slowness must not.
+      boolean isPatient = fourOfFiveSuffice && found != Finding.WHOLE_UNLESS_TWO_FORGOT;
+      Deadline end = isPatient ? forLateAnswers : undecided.isEmpty() ? forAnswers : forBacking;
+      if (found == Finding.WHOLE || (allAreDone && undecided.isEmpty()) || end.passed()) {
         return found;
       }
       asked.replaceAll(
@@ -88,14 +97,46 @@ record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
     if (areAll(covered, own) || areMostAndUnbroken(covered, own)) {
       return Finding.WHOLE;
     }
-    return areFourOfFive(covered, own) ? Finding.WHOLE_UNLESS_TWO_FORGOT : Finding.UNSURE;
+    if (areFourOfFive(covered, own)) {
+      return Finding.WHOLE_UNLESS_TWO_FORGOT;
+    }
+    boolean needsFour =
+        Math.max(nodes, GroupSurvey.seatsIn(own).map(MemberIds::node).distinct().count()) >= 5
+            && !haveEverySeat(covered, own)
+            && mayFindBetter(own, others, covered);
+    return fourOfFiveSuffice && (needsFour || mayHaveRival(own, others))
+        ? Finding.TOO_FEW
+        : Finding.UNSURE;
+  }
+
+  /** A voter may have gone back since, and helped another to win the same term. */
+  private boolean mayHaveRival(Standing own, List<Standing> others) {
+    Stream<Standing> backers = others.stream().filter(peer -> !peer.hasVote() || backs(peer, own));
+    return hasJustWon
+        && !GroupSurvey.isQuorum(
+            Stream.concat(Stream.of(own), backers).map(Standing::getMemberId).collect(toSet()),
+            own);
+  }
+
+  /** If every node has answered, and none that is ahead could lead, no wait would help. */
+  private boolean mayFindBetter(Standing own, List<Standing> others, List<Standing> covered) {
+    return !areAll(Stream.concat(Stream.of(own), others.stream()).toList(), own)
+        || others.stream()
+            .filter(peer -> !covered.contains(peer))
+            .anyMatch(
+                peer ->
+                    peer.getKind() == Standing.Kind.STARTING
+                        || (peer.getKind() == Standing.Kind.MEMBER && !peer.getBelowFloor()));
   }
 
   /** A node that has only left the configuration may still hold what the others lack. */
   private boolean areAll(List<Standing> covered, Standing own) {
+    return covered.size() >= nodes && haveEverySeat(covered, own);
+  }
+
+  private static boolean haveEverySeat(List<Standing> covered, Standing own) {
     Set<String> heard = covered.stream().map(Standing::getNode).collect(toSet());
-    return covered.size() >= nodes
-        && GroupSurvey.seatsIn(own).map(MemberIds::node).allMatch(heard::contains);
+    return GroupSurvey.seatsIn(own).map(MemberIds::node).allMatch(heard::contains);
   }
 
   /**

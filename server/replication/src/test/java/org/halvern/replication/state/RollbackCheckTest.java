@@ -3,6 +3,7 @@ package org.halvern.replication.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.halvern.replication.state.RollbackCheck.Finding;
@@ -66,6 +67,31 @@ class RollbackCheckTest {
     assertThat(find(unbroken("a"), others)).isEqualTo(Finding.WHOLE_UNLESS_TWO_FORGOT);
   }
 
+  @Test
+  void theWitnessStandsInOnlyIfNoWaitCouldHelp() {
+    Standing.Builder[] others = {restarted("b"), restarted("c"), restarted("d"), restarted("e")};
+    assertThat(find(restarted("a"), others[0], others[1])).isEqualTo(Finding.TOO_FEW);
+
+    others[2].getLogEndBuilder().setIndex(11);
+    others[3].getLogEndBuilder().setIndex(11);
+    assertThat(find(restarted("a"), others)).isEqualTo(Finding.TOO_FEW);
+    others[2].setKind(Standing.Kind.SUSPECT);
+    assertThat(find(restarted("a"), others)).isEqualTo(Finding.TOO_FEW);
+    others[3].setBelowFloor(true);
+    assertThat(find(restarted("a"), others)).isEqualTo(Finding.UNSURE);
+  }
+
+  @Test
+  void theWitnessDoesNotStandInForAVoterThatHasHelpedARivalSince() {
+    RollbackCheck ofThree = new RollbackCheck(3, true, true);
+    Standing own = restarted("a").clearMembers().addAllMembers(SEATS.subList(0, 3)).build();
+    Standing.Builder voter = restarted("b");
+    assertThat(ofThree.find(own, List.of(voter.build()))).isEqualTo(Finding.UNSURE);
+
+    voter.getVoteBuilder().setCandidate("b#1");
+    assertThat(ofThree.find(own, List.of(voter.build()))).isEqualTo(Finding.TOO_FEW);
+  }
+
   private static boolean passesWithFourth(Consumer<Standing.Builder> change) {
     Standing.Builder fourth = restarted("d");
     change.accept(fourth);
@@ -79,7 +105,7 @@ class RollbackCheckTest {
   }
 
   private static boolean passes(Standing.Builder own, Standing.Builder... others) {
-    return find(own, others) != Finding.UNSURE;
+    return Set.of(Finding.WHOLE, Finding.WHOLE_UNLESS_TWO_FORGOT).contains(find(own, others));
   }
 
   private static Finding find(Standing.Builder own, Standing.Builder... others) {

@@ -45,6 +45,7 @@ import org.halvern.site.write.ChangeRequest;
 import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.FormerSpellings;
 import org.halvern.site.write.LoadOutcome;
+import org.halvern.site.write.RequestId;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that load files, and that replace and take back what they loaded. */
@@ -56,7 +57,7 @@ final class LoadRoutes {
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
 
   private interface Upload<T> {
-    T save(InputStream body) throws IOException;
+    T save(InputStream body, RequestId id) throws IOException;
   }
 
   private final NodeContext node;
@@ -125,9 +126,9 @@ final class LoadRoutes {
         upload(
             request,
             EventStream.MEDIA_TYPE,
-            body -> {
+            (body, id) -> {
               EventSource sent = new EventStreamReader(body);
-              return loader.add(site, change, source == null ? ofProgram(sent) : ofFile(sent));
+              return loader.add(site, change, id, source == null ? ofProgram(sent) : ofFile(sent));
             });
     Json.send(
         request,
@@ -204,7 +205,7 @@ final class LoadRoutes {
         upload(
             request,
             LoadOrder.MEDIA_TYPE,
-            body -> {
+            (body, id) -> {
               LoadOrder order = LoadOrder.read(body);
               if (order.kept().dealtOver() > 1 && !"share".equals(request.queryParam("hold"))) {
                 throw new Refusal(
@@ -214,7 +215,7 @@ final class LoadRoutes {
               try (var decoders = Background.current().pool("decode-load", Difference.LANES)) {
                 EventSource sent = new EventStreamReader(body, decoders, 3 * Difference.LANES - 2);
                 boolean isFile = order.kind() == LoadOrder.Kind.EVENTS;
-                return loader.load(site, change, order, isFile ? ofFile(sent) : sent, extent);
+                return loader.load(site, change, id, order, isFile ? ofFile(sent) : sent, extent);
               }
             });
     Json.send(request, outcome.pending() == null ? 200 : 202, outcome);
@@ -294,21 +295,33 @@ final class LoadRoutes {
           "the body must be of type " + type + ", as the load command sends it");
     }
     loader.requireRoom();
-    InputStream body = RequestBody.open(request, MAX_LOAD_BYTES);
+    RequestIds.Upload sent = RequestIds.ofLoad(request, RequestBody.open(request, MAX_LOAD_BYTES));
+    long begunAt = loader.appliedPosition();
     try {
-      T outcome = loads.run(() -> upload.save(body));
+      T outcome = loads.run(() -> upload.save(sent.body(), sent.id()));
       // A repeat is answered without its events, and the client reads no reply while it sends.
       RequestBody.skip(request, MAX_LOAD_BYTES);
       return outcome;
     } catch (Refusal refusal) {
-      // A client that is cut off tries another replica sooner, but never learns the reason.
-      if (refusal.kind() != Refusal.Kind.UNAVAILABLE
-          || refusal.code() == ErrorCode.SHORT_OF_MEMORY
-          || refusal.code() == ErrorCode.OVERLOADED) {
-        RequestBody.skip(request, MAX_LOAD_BYTES);
+      try {
+        throw isToBeRemembered(request, refusal)
+            ? RequestIds.advising(request, loader.makeFinal(refusal, sent.id(), begunAt))
+            : refusal;
+      } finally {
+        // A client that is cut off tries another replica sooner, but never learns the reason.
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE
+            || refusal.code() == ErrorCode.SHORT_OF_MEMORY
+            || refusal.code() == ErrorCode.OVERLOADED) {
+          RequestBody.skip(request, MAX_LOAD_BYTES);
+        }
       }
-      throw refusal;
     }
+  }
+
+  /** A stop also depends on what is stored, so a late copy could pass where this one did not. */
+  private static boolean isToBeRemembered(Context request, Refusal refusal) {
+    return refusal.code() == ErrorCode.CONFLICT
+        || (refusal.kind() == Refusal.Kind.BAD_INPUT && RequestIds.hasKey(request));
   }
 
   private static Extent extentIn(Context request) {

@@ -6,12 +6,14 @@ import io.javalin.http.Context;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.halvern.formats.FormerReadings;
 import org.halvern.ledger.Snapshots;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -29,6 +31,7 @@ import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.FormerSpellings;
 import org.halvern.site.write.Receipt;
+import org.halvern.site.write.RequestId;
 import org.halvern.storage.CorruptStoreException;
 
 /** The routes that change a site's events. */
@@ -44,6 +47,7 @@ public final class WriteRoutes {
   private final NodeContext node;
   private final String site;
   private final EventWriter writer;
+  private final BulkLoader loader;
   private final Replica replica;
   private final MemoryBudget memory;
   private final LoadRoutes loads;
@@ -63,6 +67,7 @@ public final class WriteRoutes {
     this.node = node;
     this.site = node.self().requireSite();
     this.writer = writer;
+    this.loader = loader;
     this.replica = replica;
     this.memory =
         new MemoryBudget(
@@ -82,11 +87,16 @@ public final class WriteRoutes {
 
   private void write(Context request) throws IOException {
     try (MemoryBudget.Account account = memory.open()) {
-      WriteRequest body = read(request, account);
+      List<Refusal> conflicts = new ArrayList<>();
+      WriteRequest body = read(request, account, conflicts);
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
       Deadline deadline = EventWriter.deadlineFrom(ClientWatch.arrivalNanos(request));
-      Receipt receipt = writer.watching(body.events(), account, () -> save(body, deadline));
+      RequestId id = RequestIds.ofWrite(request, body);
+      if (!conflicts.isEmpty()) {
+        throw loader.makeFinal(conflicts.getFirst(), id, loader.appliedPosition());
+      }
+      Receipt receipt = writer.watching(body.events(), account, () -> save(body, id, deadline));
       if (replica.isLeader()) {
         request.header(Addressee.LEADER_HEADER, "true");
       }
@@ -95,19 +105,25 @@ public final class WriteRoutes {
         case Receipt.Waiting waiting ->
             Json.send(request, 202, Map.of("waitingFor", waiting.waitingFor()));
       }
+    } catch (Refusal refusal) {
+      throw RequestIds.advising(request, refusal);
     } catch (RuntimeException e) {
       throw refusalIfDamaged(e);
     }
   }
 
-  private Receipt save(WriteRequest body, Deadline deadline) {
+  private Receipt save(WriteRequest body, RequestId id, Deadline deadline) {
     return body.correction().isPresent()
         ? writer.writePart(
-            body.correction().get(), body.events(), body.ownIds(), body.asSent(), deadline)
-        : writer.write(body.events(), body.ownIds(), deadline);
+            body.correction().get(), body.events(), body.ownIds(), body.asSent(), id, deadline)
+        : writer.write(body.events(), body.ownIds(), id, deadline);
   }
 
-  private WriteRequest read(Context request, MemoryBudget.Account account) throws IOException {
+  /**
+   * @param conflicts gets the first that is seen before the log. The reading goes on, since only
+   *     the whole request can be remembered as refused.
+   */
+  private WriteRequest read(Context request, MemoryBudget.Account account, List<Refusal> conflicts) throws IOException {
     Runnable undoLimit =
         mayBeLarge(request) ? ClientWatch.limitSilence(request, MOST_SILENCE) : () -> {};
     try {
@@ -122,7 +138,17 @@ public final class WriteRoutes {
           (event, former) -> {
             localIds.check(event);
             account.chargeUpToLargest(event.heapBytes());
-            return spellings.choose(event, FormerReadings.otherIds(event, former));
+            try {
+              return conflicts.isEmpty()
+                  ? spellings.choose(event, FormerReadings.otherIds(event, former))
+                  : List.of(event);
+            } catch (Refusal refusal) {
+              if (refusal.code() != ErrorCode.CONFLICT) {
+                throw refusal;
+              }
+              conflicts.add(refusal);
+              return List.of(event);
+            }
           });
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();

@@ -21,11 +21,17 @@ public final class FinishedChanges {
   private final Sources sources;
   private final SequencedMap<Long, FinishedChange> byId = new LinkedHashMap<>();
   private final Map<String, Long> forgottenThrough;
+  private final RefusedRequests refused;
 
   FinishedChanges(Sources sources, FinishedChangesState saved) {
     this.sources = sources;
     saved.getChangesList().forEach(change -> byId.put(change.getId(), change));
     forgottenThrough = new HashMap<>(saved.getForgottenThroughMap());
+    refused = new RefusedRequests(saved.getRefused());
+  }
+
+  public RefusedRequests refused() {
+    return refused;
   }
 
   /** The verdict on a change that has counted already, or no longer can. */
@@ -33,6 +39,8 @@ public final class FinishedChanges {
     FinishedChange first = byId.get(change.getId());
     if (first != null) {
       return Optional.of(first.getVerdict().toBuilder().setRepeated(true).build());
+    } else if (refused.has(change.getRequest())) {
+      return Optional.of(RefusedRequests.REFUSED_BEFORE);
     }
     String name = nameOf(change);
     if (name.isEmpty() || sources.get(name).getGeneration() == change.getGeneration()) {
@@ -48,6 +56,9 @@ public final class FinishedChanges {
 
   /** Remembers the verdict if the change has counted, and returns it as it is to be told. */
   synchronized Verdict note(long stamp, SourceChange change, Verdict verdict) {
+    if (verdict.hasStored()) {
+      refused.noteSavedLoad(stamp, change.getRequest());
+    }
     if (change.getId() == 0 || !verdict.hasStored()) {
       return verdict;
     }
@@ -75,6 +86,7 @@ public final class FinishedChanges {
     return FinishedChangesState.newBuilder()
         .addAllChanges(byId.values())
         .putAllForgottenThrough(forgottenThrough)
+        .setRefused(refused.toSaved())
         .build();
   }
 }

@@ -176,25 +176,32 @@ final class WriteApplier {
     } else if (loads.pledgePutsOff(events)) {
       return tryAgain(StagedLoads.PLEDGED);
     }
+    // A copy of a refused request is judged too, so that it is told the reason if that still holds.
+    boolean wasRefused = finished.refused().has(write.getRequest());
+    Function<List<Event>, Verdict> end = wasRefused ? _ -> RefusedRequests.REFUSED_BEFORE : save;
     // The ledger is told every numbered name, so a write is judged before it gives any.
     Optional<BatchOutcome> refusal =
-        newNames.isEmpty() || format <= Commands.SECOND_FORMAT
+        (newNames.isEmpty() && !wasRefused) || format <= Commands.SECOND_FORMAT
             ? Optional.empty()
             : store.conflictIn(events);
-    if (refusal.isEmpty()) {
+    if (refusal.isEmpty() && !wasRefused) {
       newNames.forEach(patients::number);
     }
     Verdict verdict =
         refusal
             .map(this::verdict)
-            .orElseGet(() -> saveWithOriginals(stamp, format, write.getOwnIds(), events, save));
-    if (verdict.hasConflict()) {
-      refusedNonces.add(write.getNonce());
-      if (refusedNonces.size() > REMEMBERED_REFUSALS) {
-        refusedNonces.removeFirst();
-      }
+            .orElseGet(() -> saveWithOriginals(stamp, format, write.getOwnIds(), events, end));
+    return verdict.hasConflict() ? refuse(write, verdict) : verdict;
+  }
+
+  private Verdict refuse(Write write, Verdict conflict) {
+    refusedNonces.add(write.getNonce());
+    if (refusedNonces.size() > REMEMBERED_REFUSALS) {
+      refusedNonces.removeFirst();
     }
-    return verdict;
+    // The proposer tries once more if the conflict may be with a part that has been dropped.
+    boolean isFinal = !conflict.getPartsWaiting() || write.getFollowsDecisions();
+    return isFinal ? finished.refused().remember(write.getRequest(), conflict) : conflict;
   }
 
   private UnloadedRows unloadedRows() {

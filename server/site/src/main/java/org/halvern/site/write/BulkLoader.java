@@ -196,8 +196,13 @@ public final class BulkLoader {
     log.replica().requireRoom();
   }
 
+  /** See {@link LoadCommits#makeFinal}. */
+  public Refusal makeFinal(Refusal refusal, RequestId request, long begunAt) {
+    return commits.makeFinal(refusal, request, begunAt);
+  }
+
   /** Saves events that only add. It keeps cores busy, so it belongs on a platform thread. */
-  public LoadReport add(String site, ChangeRequest asked, EventSource sent) throws IOException {
+  public LoadReport add(String site, ChangeRequest asked, RequestId id, EventSource sent) throws IOException {
     catchUp();
     SourceChange change = changeOf(asked).clearSource().setAddedTo(asked.source()).build();
     Optional<Logged> precedent = commits.precedent(change);
@@ -213,9 +218,8 @@ public final class BulkLoader {
       if (event == null) {
         // Too small for a segment of its own.
         var counts = LoadCounts.newBuilder().setEvents(head.size());
-        Logged logged =
-            writer.commit(
-                List.copyOf(head), change.toBuilder().setCounts(counts).build(), asked.ownIds());
+        SourceChange whole = change.toBuilder().setCounts(counts).setRequest(log.numberOf(id)).build();
+        Logged logged = writer.commit(List.copyOf(head), whole, asked.ownIds());
         LoadReport saved = commits.report(logged);
         return LoadReport.ofAdded(saved.version(), head.size(), saved.stored());
       }
@@ -226,6 +230,7 @@ public final class BulkLoader {
             LoadRequest.plain(
                 site, state.contents().sources().all(), isStored(head.getFirst()), asked.ownIds()),
             change,
+            id,
             () -> head.isEmpty() ? events.next() : head.remove(),
             Extent.SAVE)
         .report();
@@ -249,7 +254,7 @@ public final class BulkLoader {
 
   /** Likewise, for any order. */
   public LoadOutcome load(
-      String site, ChangeRequest asked, LoadOrder order, EventSource sent, Extent extent)
+      String site, ChangeRequest asked, RequestId id, LoadOrder order, EventSource sent, Extent extent)
       throws IOException {
     catchUp();
     SourceChange change = changeOf(asked).build();
@@ -274,7 +279,7 @@ public final class BulkLoader {
             order,
             /* seemsRepeated= */ false,
             asked.ownIds());
-    return load(request, change, admitted(site, sent), extent);
+    return load(request, change, id, admitted(site, sent), extent);
   }
 
   /** The digests of the records that are merged away. */
@@ -286,7 +291,7 @@ public final class BulkLoader {
   }
 
   private LoadOutcome load(
-      LoadRequest request, SourceChange asked, Difference.Events events, Extent extent)
+      LoadRequest request, SourceChange asked, RequestId id, Difference.Events events, Extent extent)
       throws IOException {
     requireKnown(request.order().insteadOf());
     LoadedMerges merges = mergeKeeper.of(request);
@@ -336,6 +341,7 @@ public final class BulkLoader {
             } else if (difference.isStopped()) {
               throw expected.refusal();
             }
+            change.setRequest(log.numberOf(id));
             change.setCounts(countsOf(expected, difference.addedCount()));
             difference.describeIn(change);
             change.setLostIds(difference.lostIds());
@@ -536,7 +542,7 @@ public final class BulkLoader {
     commits.learnOutcomeOfDeal();
   }
 
-  private long appliedPosition() {
+  public long appliedPosition() {
     return log.replica().applied().position();
   }
 

@@ -118,10 +118,10 @@ public final class EventWriter {
   }
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
-  public Receipt.Saved write(EncodedEvents events, boolean ownIds, Deadline usual) {
+  public Receipt.Saved write(EncodedEvents events, boolean ownIds, RequestId request, Deadline usual) {
     memory.requireHeapFor(events.heapToApply(/* isPart= */ false));
     Deadline deadline = admit(events, usual);
-    Logged logged = commit(writeOf(events, ownIds), deadline);
+    Logged logged = commit(writeOf(events, ownIds).setRequest(log.numberOf(request)), deadline);
     return log.acknowledge(logged, onceLogged(deadline));
   }
 
@@ -159,7 +159,7 @@ public final class EventWriter {
   }
 
   private Logged commit(Write.Builder write, Deadline deadline) {
-    return log.accepted(() -> logWrite(withNewNonce(write), deadline), () -> deadline);
+    return log.accepted(isLast -> logWrite(attemptAt(write, isLast), deadline), () -> deadline);
   }
 
   /**
@@ -174,10 +174,11 @@ public final class EventWriter {
       EncodedEvents events,
       boolean ownIds,
       LongStream asSent,
+      RequestId request,
       Deadline usual) {
     memory.requireHeapFor(events.heapToApply(/* isPart= */ true));
     Deadline toLog = admit(events, usual);
-    Write.Builder write = writeOf(events, ownIds);
+    Write.Builder write = writeOf(events, ownIds).setRequest(log.numberOf(request));
     PartWrite.Builder part =
         PartWrite.newBuilder()
             .setPart(correction.partWith(asSent))
@@ -185,9 +186,9 @@ public final class EventWriter {
     memory.requireRoomFor(part.getPart());
     Logged logged =
         log.accepted(
-            () -> {
+            isLast -> {
               Command.Builder command =
-                  Command.newBuilder().setPart(part.setWrite(withNewNonce(write)));
+                  Command.newBuilder().setPart(part.setWrite(attemptAt(write, isLast)));
               return events.bytes().size() < LARGE_BYTES
                   ? log.commit(command, toLog)
                   : log.commitLarge(command, toLog);
@@ -250,8 +251,8 @@ public final class EventWriter {
         .setOwnIds(ownIds);
   }
 
-  private static Write withNewNonce(Write.Builder write) {
-    return write.setNonce(ThreadLocalRandom.current().nextLong()).build();
+  private static Write attemptAt(Write.Builder write, boolean followsDecisions) {
+    return write.setNonce(ThreadLocalRandom.current().nextLong()).setFollowsDecisions(followsDecisions).build();
   }
 
   /** The leader gathers the small writes of the whole site, which makes for fewer entries. */

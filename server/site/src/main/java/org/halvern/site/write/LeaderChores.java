@@ -15,8 +15,10 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.HoldLoad;
+import org.halvern.site.proto.RefusalStep;
 import org.halvern.site.proto.WithdrawalsState;
 import org.halvern.site.state.Contents;
+import org.halvern.site.state.RefusedRequests;
 import org.halvern.site.state.SiteState;
 
 /**
@@ -42,6 +44,8 @@ public final class LeaderChores {
   private Deadline idleReport = Deadline.now();
   private String lastDeal = "";
   private Deadline endOfDeal = Deadline.now();
+  private long watchedPeriod = -1;
+  private Deadline endOfPeriod = Deadline.now();
 
   /**
    * @param ledgerEpoch the highest that this replica has heard of
@@ -70,6 +74,7 @@ public final class LeaderChores {
       report(contents, deadline);
       respell(contents, deadline);
       contents.notes().waitingShare().ifPresent(share -> withdrawIfOld(share, deadline));
+      ageRefusals(contents.finished().refused(), deadline);
     } else {
       idleReport = Deadline.now();
     }
@@ -119,6 +124,17 @@ public final class LeaderChores {
       endOfDeal = Deadline.after(Comparators.min(orphanAge, LONGEST_PLEDGE));
     } else if (endOfDeal.passed()) {
       var _ = log.withdraw(lastDeal, deadline);
+    }
+  }
+
+  private void ageRefusals(RefusedRequests refused, Deadline deadline) {
+    long period = refused.period();
+    if (period != watchedPeriod) {
+      watchedPeriod = period;
+      endOfPeriod = Deadline.after(RefusedRequests.PERIOD);
+    } else if (endOfPeriod.passed() && !refused.isEmpty()) {
+      var end = RefusalStep.newBuilder().setEndsPeriod(period);
+      log.record(Command.newBuilder().setRefusals(end), deadline);
     }
   }
 

@@ -20,6 +20,8 @@ import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.PledgeLoad;
+import org.halvern.site.proto.RefusalStep;
+import org.halvern.site.proto.RequestAt;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
@@ -48,7 +50,7 @@ record LoadCommits(SiteLog log, SiteState state) {
   /** If this fails half-way, the leader's {@link LeaderChores} drops what was staged. */
   Logged commit(List<Path> files, SourceChange change, Runnable onceStaged) {
     return log.accepted(
-        () -> adopt(stage(files, change, onceStaged), timeoutFor(files)),
+        _ -> adopt(stage(files, change, onceStaged), timeoutFor(files)),
         () -> Deadline.after(EventWriter.TIMEOUT));
   }
 
@@ -196,6 +198,26 @@ record LoadCommits(SiteLog log, SiteState state) {
     }
   }
 
+  /**
+   * Keeps every copy of a refused load from counting, and gives what its sender is to be told.
+   *
+   * @param begunAt a position from before the load was compared with the store
+   */
+  Refusal makeFinal(Refusal refusal, RequestId request, long begunAt) {
+    RequestAt.Builder load = RequestAt.newBuilder().setRequest(log.numberOf(request)).setAt(begunAt);
+    if (load.getRequest() == 0) {
+      return refusal;
+    }
+    Command.Builder refuse = Command.newBuilder().setRefusals(RefusalStep.newBuilder().setLoad(load));
+    Verdict verdict = log.commit(refuse, Deadline.after(EventWriter.TIMEOUT)).getVerdict();
+    if (verdict.hasTryAgain()) {
+      return new Refusal(Refusal.Kind.UNAVAILABLE, verdict.getTryAgain());
+    }
+    return verdict.getNotRemembered()
+        ? SiteLog.refusalOf(verdict.toBuilder().setConflict(String.valueOf(refusal.getMessage())).build())
+        : refusal;
+  }
+
   /** What the log would say of the change, if this replica can tell without logging it. */
   Optional<Logged> precedent(SourceChange change) {
     Optional<Verdict> verdict = state.contents().finished().precedent(change);
@@ -215,6 +237,9 @@ record LoadCommits(SiteLog log, SiteState state) {
     Verdict verdict = logged.getVerdict();
     if (verdict.hasSourceChanged()) {
       throw new Refusal(ErrorCode.SOURCE_CHANGED, CHANGED);
+    }
+    if (verdict.hasConflict()) {
+      throw SiteLog.refusalOf(verdict);
     }
     if (verdict.hasForgotten()) {
       throw new Refusal(

@@ -17,6 +17,7 @@ import org.halvern.site.proto.Decisions;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.state.Commands;
+import org.halvern.site.state.RefusedRequests;
 
 /** The steps that writes, parts and loads share, between proposing and answering. */
 public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
@@ -25,6 +26,14 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
 
   /** With the time that it takes to miss a leader, it is within the promised 10 s. */
   private static final Duration MOST_WITHOUT_LEADER = Duration.ofSeconds(6);
+
+  /** One try to log a request. */
+  interface Attempt {
+    /**
+     * @param followsDecisions whether a conflict is final even if parts wait
+     */
+    Logged run(boolean followsDecisions);
+  }
 
   /** Commits a command that has one verdict. */
   Logged commit(Command.Builder command, Deadline deadline) {
@@ -61,10 +70,10 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
    *
    * @param nextStep gives the deadline of each step after an attempt
    */
-  Logged accepted(Supplier<Logged> attempt, Supplier<Deadline> nextStep) {
+  Logged accepted(Attempt attempt, Supplier<Deadline> nextStep) {
     boolean decisionsLogged = false;
     while (true) {
-      Logged logged = attempt.get();
+      Logged logged = attempt.run(decisionsLogged);
       Verdict verdict = logged.getVerdict();
       switch (verdict.getKindCase()) {
         case LOGGED_TWICE -> {
@@ -74,7 +83,7 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
         }
         case CONFLICT -> {
           if (decisionsLogged || !verdict.getPartsWaiting()) {
-            throw new Refusal(Refusal.Kind.CONFLICT, verdict.getConflict());
+            throw refusalOf(verdict);
           }
           logDecisions(markOf(logged), nextStep.get());
           decisionsLogged = true;
@@ -85,6 +94,22 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
         }
       }
     }
+  }
+
+  /** A 409 says that no copy will be saved, so only a conflict that is remembered gets one. */
+  static Refusal refusalOf(Verdict conflict) {
+    return conflict.getNotRemembered()
+        ? new Refusal(
+            Refusal.Kind.TOO_LARGE,
+            ("%s. The site has refused %,d requests within a day and can remember no more, so an"
+                    + " earlier copy that had no answer may still be saved")
+                .formatted(conflict.getConflict(), RefusedRequests.MOST))
+        : new Refusal(Refusal.Kind.CONFLICT, conflict.getConflict());
+  }
+
+  /** A replica of release 0.6.0 would not remember it, and so would judge its copies otherwise. */
+  long numberOf(RequestId request) {
+    return replica.hasSwitched() ? request.number() : 0;
   }
 
   /** The ledger gives its decisions in pages, and the next once it has been told of the last. */

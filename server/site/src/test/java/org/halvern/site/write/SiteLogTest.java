@@ -23,7 +23,7 @@ class SiteLogTest {
     assertThatThrownBy(
             () ->
                 new SiteLog(null, null, null)
-                    .accepted(attempts::next, () -> Deadline.after(Duration.ofMinutes(1))))
+                    .accepted(_ -> attempts.next(), () -> Deadline.after(Duration.ofMinutes(1))))
         .hasMessage("other content")
         .extracting(refusal -> ((Refusal) refusal).kind())
         .isEqualTo(Refusal.Kind.CONFLICT);
@@ -36,7 +36,7 @@ class SiteLogTest {
     var onlyAttempt = Stream.of(twice).iterator();
 
     assertThatThrownBy(
-            () -> new SiteLog(null, null, null).accepted(onlyAttempt::next, Deadline::now))
+            () -> new SiteLog(null, null, null).accepted(_ -> onlyAttempt.next(), Deadline::now))
         .extracting(refusal -> ((Refusal) refusal).kind())
         .isEqualTo(Refusal.Kind.UNAVAILABLE);
   }

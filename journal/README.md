@@ -103,6 +103,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [ledger-state](ledger-state.md): What the ledger keeps where, and how it batches. **Changed by** [rebuilding-the-ledger](rebuilding-the-ledger.md).
 - [what-a-version-names](what-a-version-names.md): A version must not depend on what came after it.
 - [batching-writes](batching-writes.md): A site has one batcher, at its leader.
+- [a-refusal-is-final](a-refusal-is-final.md): The log remembers each request that got 409, so that no late copy is saved.
 - [cost-of-a-write](cost-of-a-write.md): Where a live write's CPU goes.
 - [how-long-writes-gather](how-long-writes-gather.md): How long writes wait for each other.
 - [gathering-in-the-client](gathering-in-the-client.md): Feeds gather their events, since only they know how long they can wait.

@@ -16,6 +16,7 @@ from .scene import Kind, Scene
 
 _CHANGES_OF_FILES = ["fsync,fdatasync", "pwrite64", "ftruncate", "unlink,unlinkat", "rename,renameat,renameat2", "link"]
 _REFUSED_PATIENTS = 500_000
+_LATE_COPIES = 5
 
 
 @contextmanager
@@ -102,6 +103,14 @@ def _refused_load(scene: Scene) -> Iterator[None]:
     yield
 
 
+@contextmanager
+def _late_copies(scene: Scene) -> Iterator[None]:
+    """Refused writes are sent again once they would pass."""
+    for _ in range(_LATE_COPIES):
+        scene.recorder.writers.late_copy(scene.random)
+    yield
+
+
 TRAPS = {
     "cut-off-copies": Kind(_cut_off_copies, "down", 0, "nftables"),
     "repeated-changes": Kind(repeat_changes, "none", 0, "no TLS"),
@@ -109,6 +118,7 @@ TRAPS = {
     "stalled-links": Kind(_stalled_links, "gray", 0, "nftables and strace"),
     "passing-errors": Kind(_passing_errors, "gray", 0, "strace", needs_state=True),
     "hidden-ledger-damage": Kind(_hidden_ledger_damage, "gray", 0, needs_state=True),
+    "late-copies": Kind(_late_copies, "none", 0),
     **AT_A_GATEWAY,
     **AT_A_LEADER,
 }

@@ -120,6 +120,16 @@ class Writers:
             self.deliver(first, random)
         self._together([first, self._rival(site, event, random)], random)
 
+    def late_copy(self, random: Random) -> None:
+        """A copy of a refused write arrives after a higher revision has ended its conflict."""
+        site = random.choice(self.sites)
+        event = self.content.fixed(site, random)
+        self.deliver(self.note(site, "conflict", [event]), random)
+        refused = self._rival(site, event, random)
+        self.deliver(refused, random)
+        self.deliver(self.note(site, "conflict", [event._replace(revision=event.revision + 1)]), random)
+        self.deliver(refused, random)
+
     def correction(self, random: Random, content: Content | None = None) -> None:
         """Moves events between sites, and then completes, withdraws, or races the last part with a withdrawal."""
         source = content or self.content

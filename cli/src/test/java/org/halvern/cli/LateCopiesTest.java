@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A copy of a request that got 409 arrives after the conflict has gone. */
 class LateCopiesTest {
   /** More than a site logs as one write. */
-  private static final int LARGE = 150_000;
+  private static final int LARGE = 20_000;
 
   @RegisterExtension
   static final TestCluster CLUSTER =

@@ -483,6 +483,7 @@ paths:
       summary: Save events, all or none. After any outcome but 200 or a 4xx, send them again.
       tags: [site]
       security: [{token: ["write:SITE"]}]
+      parameters: [{$ref: "#/components/parameters/WriteKey"}]
       requestBody:
         required: true
         content:
@@ -527,6 +528,7 @@ paths:
       tags: [site]
       security: [{token: ["write:SITE"]}]
       parameters:
+        - {$ref: "#/components/parameters/WriteKey"}
         - {name: source, in: query, schema: {type: string}, description: "The source that the events name. They are saved only if it is still at `generation` (else 409)."}
         - {name: generation, in: query, schema: {type: integer}, description: "Required with `source`."}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
@@ -664,6 +666,7 @@ paths:
       tags: [site]
       security: [{token: ["write:SITE"]}]
       parameters:
+        - {$ref: "#/components/parameters/WriteKey"}
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: generation, in: query, required: true, schema: {type: integer}}
         - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
@@ -1456,6 +1459,11 @@ components:
       name: Idempotency-Key
       in: header
       description: New for each request, and the same for its retries, which then get the first result and change nothing.
+      schema: {type: string}
+    WriteKey:
+      name: Idempotency-Key
+      in: header
+      description: New for each request, and the same for its retries. Once one of them has got 409, all do for a day. Without it, requests with the same content count as one.
       schema: {type: string}
     RequiredIdempotencyKey:
       name: Idempotency-Key

@@ -27,7 +27,12 @@ class LateCopiesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "write, ''", "write, k1", "small file, ''", "small file, k2", "large file, ''", "large file, k3"
+    "write, ''",
+    "write, k1",
+    "small file, ''",
+    "small file, k2",
+    "large file, ''",
+    "large file, k3"
   })
   void itSavesNothingButANewKeyDoes(String kind, String key) throws Exception {
     String name = kind.charAt(0) + "-" + key;
@@ -51,7 +56,10 @@ class LateCopiesTest {
     byte[] body = isWrite ? json(name) : file(name, kind.startsWith("large") ? LARGE : 1);
     var request =
         HttpRequest.newBuilder(
-                CLUSTER.config().url(CLUSTER.node("a-1")).resolve(isWrite ? "/v1/events" : "/v1/loads"))
+                CLUSTER
+                    .config()
+                    .url(CLUSTER.node("a-1"))
+                    .resolve(isWrite ? "/v1/events" : "/v1/loads"))
             .header("Authorization", "Bearer " + CLUSTER.directory().readAdminToken())
             .header("Content-Type", isWrite ? "application/json" : EventStream.MEDIA_TYPE)
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
@@ -81,7 +89,12 @@ class LateCopiesTest {
   }
 
   private static long countOf(String code) {
-    return CLUSTER.run("query", "--json", '"' + code + '"').succeeded().json().get("count").asLong();
+    return CLUSTER
+        .run("query", "--json", '"' + code + '"')
+        .succeeded()
+        .json()
+        .get("count")
+        .asLong();
   }
 
   private static Event event(String id, long revision, String code) {

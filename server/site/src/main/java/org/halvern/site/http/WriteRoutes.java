@@ -123,7 +123,8 @@ public final class WriteRoutes {
    * @param conflicts gets the first that is seen before the log. The reading goes on, since only
    *     the whole request can be remembered as refused.
    */
-  private WriteRequest read(Context request, MemoryBudget.Account account, List<Refusal> conflicts) throws IOException {
+  private WriteRequest read(Context request, MemoryBudget.Account account, List<Refusal> conflicts)
+      throws IOException {
     Runnable undoLimit =
         mayBeLarge(request) ? ClientWatch.limitSilence(request, MOST_SILENCE) : () -> {};
     try {

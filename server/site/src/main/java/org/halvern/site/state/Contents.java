@@ -345,6 +345,7 @@ public final class Contents {
       case WITHDRAWALS -> withdrawals().add(stamp, command.getWithdrawals());
       case PURGE -> purge(stamp, command.getPurge(), /* takesHolds= */ keepsErasedOut);
       case SCRUBBED_THROUGH -> withdrawals().noteScrub(stamp, command.getScrubbedThrough());
+      case REFUSALS -> verdicts.add(finished.refused().apply(command.getRefusals()));
       case FILLER -> {}
       case HOLD_LOAD -> verdicts.add(loads.hold(command.getHoldLoad(), expiredBefore, keptOut));
       case DROP_LOAD -> loads.dropUnlessPledged(command.getDropLoad());
@@ -466,7 +467,7 @@ public final class Contents {
 
   private boolean changesMoreThanTotals(Command command, long stamp) {
     return switch (command.getKindCase()) {
-      case EXPIRE_BEFORE, FILLER, WITHDRAWALS, PURGE, SCRUBBED_THROUGH -> false;
+      case EXPIRE_BEFORE, FILLER, WITHDRAWALS, PURGE, SCRUBBED_THROUGH, REFUSALS -> false;
       case ERASURE -> command.getErasure().getEmptiedThrough() > 0;
       case WRITES, DECISIONS -> writes.keptBooksAt(stamp) || !facts.wereUpgradedBefore(stamp);
       // A part that is stored adds a note.

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-
 import org.halvern.site.proto.RefusalStep;
 import org.halvern.site.proto.RefusedRequestsState;
 import org.halvern.site.proto.Verdict;
@@ -38,7 +37,8 @@ public final class RefusedRequests {
   private static final int MOST_UNPACKED = 1 << 14;
   private static final int REMEMBERED_LOADS = 4096;
 
-  private record Packed(long period, @SuppressWarnings("ArrayRecordComponent") long[] sortedRequests) {}
+  private record Packed(
+      long period, @SuppressWarnings("ArrayRecordComponent") long[] sortedRequests) {}
 
   private final Deque<Packed> packed = new ArrayDeque<>();
   private final Set<Long> unpacked = new HashSet<>();

@@ -202,7 +202,8 @@ public final class BulkLoader {
   }
 
   /** Saves events that only add. It keeps cores busy, so it belongs on a platform thread. */
-  public LoadReport add(String site, ChangeRequest asked, RequestId id, EventSource sent) throws IOException {
+  public LoadReport add(String site, ChangeRequest asked, RequestId id, EventSource sent)
+      throws IOException {
     catchUp();
     SourceChange change = changeOf(asked).clearSource().setAddedTo(asked.source()).build();
     Optional<Logged> precedent = commits.precedent(change);
@@ -218,7 +219,8 @@ public final class BulkLoader {
       if (event == null) {
         // Too small for a segment of its own.
         var counts = LoadCounts.newBuilder().setEvents(head.size());
-        SourceChange whole = change.toBuilder().setCounts(counts).setRequest(log.numberOf(id)).build();
+        SourceChange whole =
+            change.toBuilder().setCounts(counts).setRequest(log.numberOf(id)).build();
         Logged logged = writer.commit(List.copyOf(head), whole, asked.ownIds());
         LoadReport saved = commits.report(logged);
         return LoadReport.ofAdded(saved.version(), head.size(), saved.stored());
@@ -254,7 +256,12 @@ public final class BulkLoader {
 
   /** Likewise, for any order. */
   public LoadOutcome load(
-      String site, ChangeRequest asked, RequestId id, LoadOrder order, EventSource sent, Extent extent)
+      String site,
+      ChangeRequest asked,
+      RequestId id,
+      LoadOrder order,
+      EventSource sent,
+      Extent extent)
       throws IOException {
     catchUp();
     SourceChange change = changeOf(asked).build();
@@ -291,7 +298,11 @@ public final class BulkLoader {
   }
 
   private LoadOutcome load(
-      LoadRequest request, SourceChange asked, RequestId id, Difference.Events events, Extent extent)
+      LoadRequest request,
+      SourceChange asked,
+      RequestId id,
+      Difference.Events events,
+      Extent extent)
       throws IOException {
     requireKnown(request.order().insteadOf());
     LoadedMerges merges = mergeKeeper.of(request);

@@ -118,7 +118,8 @@ public final class EventWriter {
   }
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
-  public Receipt.Saved write(EncodedEvents events, boolean ownIds, RequestId request, Deadline usual) {
+  public Receipt.Saved write(
+      EncodedEvents events, boolean ownIds, RequestId request, Deadline usual) {
     memory.requireHeapFor(events.heapToApply(/* isPart= */ false));
     Deadline deadline = admit(events, usual);
     Logged logged = commit(writeOf(events, ownIds).setRequest(log.numberOf(request)), deadline);
@@ -252,7 +253,10 @@ public final class EventWriter {
   }
 
   private static Write attemptAt(Write.Builder write, boolean followsDecisions) {
-    return write.setNonce(ThreadLocalRandom.current().nextLong()).setFollowsDecisions(followsDecisions).build();
+    return write
+        .setNonce(ThreadLocalRandom.current().nextLong())
+        .setFollowsDecisions(followsDecisions)
+        .build();
   }
 
   /** The leader gathers the small writes of the whole site, which makes for fewer entries. */

@@ -204,17 +204,20 @@ record LoadCommits(SiteLog log, SiteState state) {
    * @param begunAt a position from before the load was compared with the store
    */
   Refusal makeFinal(Refusal refusal, RequestId request, long begunAt) {
-    RequestAt.Builder load = RequestAt.newBuilder().setRequest(log.numberOf(request)).setAt(begunAt);
+    RequestAt.Builder load =
+        RequestAt.newBuilder().setRequest(log.numberOf(request)).setAt(begunAt);
     if (load.getRequest() == 0) {
       return refusal;
     }
-    Command.Builder refuse = Command.newBuilder().setRefusals(RefusalStep.newBuilder().setLoad(load));
+    Command.Builder refuse =
+        Command.newBuilder().setRefusals(RefusalStep.newBuilder().setLoad(load));
     Verdict verdict = log.commit(refuse, Deadline.after(EventWriter.TIMEOUT)).getVerdict();
     if (verdict.hasTryAgain()) {
       return new Refusal(Refusal.Kind.UNAVAILABLE, verdict.getTryAgain());
     }
     return verdict.getNotRemembered()
-        ? SiteLog.refusalOf(verdict.toBuilder().setConflict(String.valueOf(refusal.getMessage())).build())
+        ? SiteLog.refusalOf(
+            verdict.toBuilder().setConflict(String.valueOf(refusal.getMessage())).build())
         : refusal;
   }
 

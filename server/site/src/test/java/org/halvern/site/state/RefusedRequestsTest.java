@@ -13,6 +13,7 @@ import org.halvern.site.proto.RequestAt;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Write;
+import org.halvern.storage.PatientTable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,8 @@ class RefusedRequestsTest extends AppliedEntries {
 
     assertThat(send(copyOf(REQUEST)).getConflict()).contains("Idempotency-Key");
     assertThat(live()).doesNotContain(BYSTANDER);
-    assertThat(state.contents().progress().patients()).isEqualTo(1);
+    assertThat(state.contents().store().patients().numberOf("bystander"))
+        .isEqualTo(PatientTable.ABSENT);
 
     endPeriod(RefusedRequests.PERIODS_IN_A_DAY);
     assertThat(send(copyOf(REQUEST)).getStored()).isEqualTo(1);
@@ -125,7 +127,8 @@ class RefusedRequestsTest extends AppliedEntries {
 
   private Verdict refuseLoad(long begunAt) throws IOException {
     var load = RequestAt.newBuilder().setRequest(REQUEST).setAt(begunAt);
-    return apply(Command.newBuilder().setRefusals(RefusalStep.newBuilder().setLoad(load))).getFirst();
+    return apply(Command.newBuilder().setRefusals(RefusalStep.newBuilder().setLoad(load)))
+        .getFirst();
   }
 
   private void endPeriod(long period) throws IOException {

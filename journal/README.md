@@ -179,6 +179,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [archiving-the-audit-trail](archiving-the-audit-trail.md): The trail is compressed, and can be moved into files.
 - [a-hospital-in-control](a-hospital-in-control.md): A hospital's pause, veto and record lie in a file that the hub never writes.
 - [the-last-check](the-last-check.md): One check before a reply's first byte.
+- [what-leaves-a-hospital](what-leaves-a-hospital.md): A pause and a veto stop what is under way.
 
 ## Nodes, links and clients
 

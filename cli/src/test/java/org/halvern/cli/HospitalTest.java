@@ -223,6 +223,28 @@ class HospitalTest {
   }
 
   @Test
+  void thePausedSitesTotalsGoOnceItHasErasedAPatientAndNoSooner() throws Exception {
+    admin.write("a", List.of(new Event("fell", 1, false, "leaver", "FELL", 0, Double.NaN, "")));
+    admin.write("b", List.of(new Event("left", 1, false, "other", "LEFT", 0, Double.NaN, "")));
+    await(() -> isFound("FELL") && isFound("LEFT"));
+    writeFiles("pause: " + REASON);
+    admin.write("a", events("AFTER-THE-TOTALS", 0));
+
+    Run.of("withdraw", "--dir", operator.root(), "--erase", "other").succeeded();
+    await(() -> !isFound("LEFT"));
+    assertThat(isFound("FELL")).isTrue();
+
+    Run.of("withdraw", "--dir", operator.root(), "--erase", "leaver").succeeded();
+    await(() -> !isFound("FELL"));
+    Path totals = host("hub").dataDir(config.node("gateway-1").orElseThrow()).resolve("totals");
+    assertThat(totals).isDirectoryContaining("glob:**/b").isDirectoryNotContaining("glob:**/a");
+  }
+
+  private static boolean isFound(String code) {
+    return !admin.callGateway("GET", "/v1/codes?search=" + code, null).get("codes").isEmpty();
+  }
+
+  @Test
   void theAdminCannotPassTheVeto() throws Exception {
     writeFiles("tokens: {feed: " + Authenticator.hash(OWN_TOKEN) + "}");
     assertThat(isVetoed(admin)).isTrue();

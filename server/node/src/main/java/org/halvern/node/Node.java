@@ -94,6 +94,7 @@ public final class Node implements NodeContext, AutoCloseable {
     this.rpcClient = new RpcClient(transport, Group.of(config.current(), self));
     if (self.role() == Role.SITE) {
       transport.reachHubThrough(() -> hospitalFile.flatMap(file -> file.current().proxy()));
+      hospitalFile.ifPresent(file -> file.onChange(() -> obeyPause(file)));
       this.spares = Optional.empty();
       this.offers = Optional.of(new Offers(transport, rpcServer, self, config::current));
     } else {
@@ -151,6 +152,13 @@ public final class Node implements NodeContext, AutoCloseable {
     return said.state() == NodeStatus.State.SERVING && !isWarm()
         ? new NodeStatus(NodeStatus.State.STARTING, said.leader(), said.problems(), said.details())
         : said;
+  }
+
+  /** Later calls are refused by their handlers. This stops all that was let through before. */
+  private void obeyPause(LiveHospitalFile file) {
+    if (file.current().pause().isPresent()) {
+      rpcServer.resetConnectionsOf(Role.GATEWAY);
+    }
   }
 
   private void refreshConfig() {

@@ -45,7 +45,8 @@ final class PublishedTotals {
       Comparator.comparingLong(PublishedTotals::epochOf).thenComparingLong(Snapshot::sequence);
 
   /** What is kept of a site. */
-  record Held(TotalsReuse reuse, int codeCount, boolean hasTrends, long fingerprint) {
+  record Held(
+      TotalsReuse reuse, int codeCount, boolean hasTrends, long fingerprint, int lastErasure) {
     SiteVersion version() {
       return reuse.listed();
     }
@@ -152,12 +153,7 @@ final class PublishedTotals {
   private synchronized Map<String, Fetch> startDue(Snapshot snapshot) {
     if (newest == null || BY_AGE.compare(snapshot, newest) >= 0) {
       newest = snapshot;
-      for (String retired : Sets.difference(held().keySet(), snapshot.sites().keySet())) {
-        held.remove(retired);
-        graces.remove(retired);
-        unsaved.invalidate(retired);
-        folder.delete(retired);
-      }
+      Sets.difference(held().keySet(), snapshot.sites().keySet()).forEach(this::drop);
     }
     fetches.values().removeIf(fetch -> fetch.succeeded.isDone());
     Map<String, Fetch> due = new HashMap<>();
@@ -199,15 +195,27 @@ final class PublishedTotals {
   }
 
   private boolean fetch(String site, SiteVersion version) {
+    Held known = held.get(site);
     TotalsWanted wanted =
         TotalsWanted.newBuilder()
             .setSite(site)
             .setVersion(SiteCalls.encode(version))
             .setHeapBytes(heapBytesPerSite)
+            .setHeldLastErasure(known == null ? 0 : known.lastErasure)
             .build();
-    Held known = held.get(site);
     return fetcher.fetch(
-        wanted, known == null ? 0 : known.fingerprint, arrival -> take(site, arrival));
+        wanted,
+        known == null ? 0 : known.fingerprint,
+        arrival -> take(site, arrival),
+        () -> drop(site));
+  }
+
+  private void drop(String site) {
+    held.remove(site);
+    graces.remove(site);
+    unsaved.invalidate(site);
+    folder.delete(site);
+    opened.invalidate(site);
   }
 
   private boolean take(String site, TotalsFetcher.Arrival arrival) {
@@ -231,7 +239,9 @@ final class PublishedTotals {
     } catch (IOException e) {
       LOG.warn("The totals of site {} will be fetched whole: {}", site, e.toString());
       held.computeIfPresent(
-          site, (_, known) -> new Held(known.reuse, known.codeCount, known.hasTrends, 0));
+          site,
+          (_, known) ->
+              new Held(known.reuse, known.codeCount, known.hasTrends, 0, known.lastErasure));
       return false;
     }
   }
@@ -257,6 +267,7 @@ final class PublishedTotals {
             TotalsReuse.of(totals, Duration.ofMillis(totals.getReuseMillis())),
             totals.getCodeCount(),
             !totals.getTrends().isEmpty(),
-            totals.getFingerprint()));
+            totals.getFingerprint(),
+            totals.getLastErasure()));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -60,16 +61,21 @@ final class TotalsFetcher {
    * Blocks, and returns whether a parcel arrived and was kept.
    *
    * @param heldFingerprint that of the site's list which this gateway holds, or 0
+   * @param drop run if that list may have an erased patient, and the site is paused
    */
-  boolean fetch(TotalsWanted totals, long heldFingerprint, Predicate<Arrival> keep) {
+  boolean fetch(TotalsWanted totals, long heldFingerprint, Predicate<Arrival> keep, Runnable drop) {
     TotalsPageWanted wanted =
         TotalsPageWanted.newBuilder()
             .setTotals(totals)
             .setHeldFingerprint(heldFingerprint)
             .setMostBytes(PageSize.LEAST_BYTES)
             .build();
-    Start start = askAnyReplica(wanted).orElse(null);
+    Set<ErrorCode> refusals = ConcurrentHashMap.newKeySet();
+    Start start = askAnyReplica(wanted, refusals).orElse(null);
     if (start == null) {
+      if (refusals.contains(ErrorCode.ERASED_MEANWHILE)) {
+        drop.run();
+      }
       return false;
     }
     int lacking = start.page.getParcelBytes() - start.page.getBytes().size();
@@ -119,7 +125,10 @@ final class TotalsFetcher {
     return Optional.of(new Arrival(new TotalsParcel(bytes), page.getReuseMillis()));
   }
 
-  private Optional<Start> askAnyReplica(TotalsPageWanted wanted) {
+  /**
+   * @param refusals gets the codes with which replicas refuse
+   */
+  private Optional<Start> askAnyReplica(TotalsPageWanted wanted, Set<ErrorCode> refusals) {
     String site = wanted.getTotals().getSite();
     CompletableFuture<Optional<Start>> first = new CompletableFuture<>();
     List<CompletableFuture<?>> ends = new ArrayList<>();
@@ -134,13 +143,13 @@ final class TotalsFetcher {
               .call(replica, TotalsCall.PAGE, wanted, PublishedTotals.MOST_WAIT_FOR_SITE)
               .handle(
                   (page, failure) -> {
+                    boolean isAtWork = false;
                     if (failure == null) {
                       first.complete(Optional.of(new Start(replica, page)));
+                    } else if (Failures.unwrap(failure) instanceof Refusal refusal) {
+                      refusals.add(refusal.code());
+                      isAtWork = refusal.code() == ErrorCode.OVERLOADED;
                     }
-                    boolean isAtWork =
-                        failure != null
-                            && Failures.unwrap(failure) instanceof Refusal refusal
-                            && refusal.code() == ErrorCode.OVERLOADED;
                     if (isAtWork) {
                       noteUnderWay(site);
                     }

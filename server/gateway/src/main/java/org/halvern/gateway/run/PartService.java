@@ -126,7 +126,10 @@ public record PartService(
     }
     try (MemoryBudget.Account memory = budget.open()) {
       memory.charge(HEAP_PER_PLAN_BYTE * planBytes(asked));
-      return merge(asked, call, bytes -> memory.charge(HEAP_PER_MEMBER_BYTE * bytes));
+      byte[] last = merge(asked, call, bytes -> memory.charge(HEAP_PER_MEMBER_BYTE * bytes));
+      memory.shrinkTo(last.length);
+      call.keepUntilSent(memory.share()::close);
+      return last;
     } catch (Refusal refusal) {
       throw declined(refusal);
     }

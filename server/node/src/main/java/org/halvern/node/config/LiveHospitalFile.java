@@ -1,7 +1,9 @@
 package org.halvern.node.config;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +16,7 @@ public final class LiveHospitalFile {
 
   private final Path file;
   private final FileWatch watch;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Optional<HospitalFile> settings;
   private volatile Optional<String> problem = Optional.empty();
 
@@ -45,26 +48,34 @@ public final class LiveHospitalFile {
     return problem;
   }
 
+  /** The listener runs once other settings are in force, and must not block. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
   /** Reads the file again if it has changed. A node calls this every second. */
   public synchronized void refresh() {
     // Mending a file's permissions leaves its stamp as it was.
     if (!watch.hasChanged() && problem.isEmpty()) {
       return;
     }
+    HospitalFile before = current();
     try {
       settings = HospitalFile.read(file);
       problem = Optional.empty();
       LOG.info(exists() ? "Read {}" : "{} is gone", name());
     } catch (ConfigException e) {
-      HospitalFile last = current();
       // Those who query are told this reason, so it quotes nothing from the file.
       Optional<String> reason = Optional.of("its hospital's file has an error");
-      settings = Optional.of(new HospitalFile(last.proxy(), reason, last.tokenHashes()));
+      settings = Optional.of(new HospitalFile(before.proxy(), reason, before.tokenHashes()));
       Optional<String> found = Optional.of("paused until this is mended: " + e.getMessage());
       if (!found.equals(problem)) {
         LOG.warn(found.get());
       }
       problem = found;
+    }
+    if (!current().equals(before)) {
+      listeners.forEach(Runnable::run);
     }
   }
 }

@@ -2,6 +2,8 @@ package org.halvern.node.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.channels.NetworkChannel;
 import java.time.Duration;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
@@ -39,6 +41,18 @@ public final class ClientWatch {
     long usualMillis = connection.getIdleTimeout();
     connection.setIdleTimeout(most.toMillis());
     return () -> connection.setIdleTimeout(usualMillis);
+  }
+
+  /** Ends a connection, and drops what its socket has yet to send. */
+  static void reset(EndPoint connection) {
+    try {
+      if (connection.getTransport() instanceof NetworkChannel socket) {
+        socket.setOption(StandardSocketOptions.SO_LINGER, 0);
+      }
+    } catch (IOException _) {
+      // It has ended already.
+    }
+    connection.close(new IOException("the connection was reset"));
   }
 
   static EndPoint endPoint(Context request) {

@@ -67,7 +67,7 @@ final class Gate {
       limitRate(request, principal);
       stage = "role";
       principal.require(needed);
-      veto.ifPresent(hospital -> hospital.require(request, needed));
+      veto.ifPresent(hospital -> hospital.admit(request, needed));
       return principal;
     } catch (Refusal refusal) {
       denials(stage).increment();

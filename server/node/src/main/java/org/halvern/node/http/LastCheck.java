@@ -16,8 +16,9 @@ import org.halvern.node.auth.Principal;
 
 /**
  * The gate before a reply's first byte. If a request that reads is over a second old by then, its
- * token is checked again, with whatever else its reply rests on. No route has to ask for that:
- * {@link HttpServer} passes a whole reply through it, and {@link StreamedReply} a streamed one.
+ * token is checked again, with whatever else its reply rests on. A hospital's veto counts at any
+ * age. No route has to ask for that: {@link HttpServer} passes a whole reply through it, and {@link
+ * StreamedReply} a streamed one.
  */
 public final class LastCheck {
   private static final String ATTRIBUTE = "last check";
@@ -71,7 +72,7 @@ public final class LastCheck {
       throw refusal;
     }
     if (!check.hasSpoken) {
-      check.require();
+      check.beforeFirstByte();
     }
   }
 
@@ -126,6 +127,9 @@ public final class LastCheck {
   void beforeFirstByte() {
     hasSpoken = true;
     require();
+    if (reads) {
+      HospitalVeto.requireForReply(request);
+    }
   }
 
   private void require() {

@@ -9,7 +9,10 @@ import java.io.SequenceInputStream;
 import java.util.function.IntConsumer;
 import org.halvern.model.Refusal;
 
-/** A request's body that refuses with 413 as soon as it is known to pass a limit. */
+/**
+ * A request's body that refuses with 413 as soon as it is known to pass a limit, and with 403 once
+ * the hospital has vetoed it.
+ */
 public final class RequestBody extends InputStream {
   private static final String START = "start of the body";
 
@@ -38,7 +41,8 @@ public final class RequestBody extends InputStream {
     ByteString.Output start = request.attribute(START);
     InputStream whole =
         start == null ? rest : new SequenceInputStream(start.toByteString().newInput(), rest);
-    return new RequestBody(whole, limitBytes, onRead);
+    Runnable consent = HospitalVeto.checkOf(request);
+    return new RequestBody(whole, limitBytes, onRead.andThen(_ -> consent.run()));
   }
 
   /**

@@ -3,6 +3,7 @@ package org.halvern.node.rpc;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ final class IncomingCall implements RpcCall {
   private final NodeConfig caller;
   private final String method;
   private final CompletableFuture<Boolean> consent = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private volatile boolean cancelled;
   private volatile @Nullable CompletableFuture<?> work;
 
@@ -88,14 +90,30 @@ final class IncomingCall implements RpcCall {
     }
   }
 
+  @Override
+  public void keepUntilSent(Runnable release) {
+    var _ = ended.thenRun(release);
+  }
+
   void reply(byte[] reply) {
-    connection.finish(new Message(Message.Type.REPLY, number, checked(reply)));
+    finish(() -> new Message(Message.Type.REPLY, number, checked(reply)));
   }
 
   void fail(Throwable failure) {
-    if (!cancelled) {
-      connection.finish(Failures.ofHandler(number, method, failure));
+    finish(() -> Failures.ofHandler(number, method, failure));
+  }
+
+  private void finish(Supplier<Message> last) {
+    if (cancelled) {
+      end();
+    } else {
+      connection.finish(this, last.get());
     }
+  }
+
+  /** Its handler is done, and its last message is written or dropped. */
+  void end() {
+    ended.complete(true);
   }
 
   private static byte[] checked(byte[] message) {

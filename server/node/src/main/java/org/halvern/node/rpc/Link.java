@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * {@code length} is that of the whole message. One of more than 64 KiB comes in frames of that
  * size, between which short messages may pass, but no other long one. {@code received} counts,
  * modulo 2^32, the bytes that the frame's sender has read from this connection. A pong with the
- * call number 1 answers no ping: its sender finds the link full.
+ * call number 1 answers no ping: its sender finds the link full. With 2, the rest of the long
+ * message will never come. Only a cancellation with a body asks for that, which release 0.6.0 never
+ * sends.
  */
 final class Link {
   static final int HEADER_BYTES = 13;
@@ -34,6 +36,9 @@ final class Link {
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final int FULL = 1;
+  private static final int ABORTS = 2;
+
+  static final Message ABORT = new Message(Message.Type.PONG, ABORTS, Message.EMPTY);
 
   private static final Message.Type[] TYPES = Message.Type.values();
 
@@ -108,12 +113,21 @@ final class Link {
       if (TYPES[type] == Message.Type.PING) {
         outbox.send(new Message(Message.Type.PONG, 0, Message.EMPTY));
       } else if (TYPES[type] == Message.Type.PONG) {
-        if (header.getInt(5) == FULL) {
-          onFull.run();
-        }
+        notePong(header.getInt(5));
       } else if (body != null) {
         return new Message(TYPES[type], header.getInt(5), body);
       }
+    }
+  }
+
+  private void notePong(int number) {
+    switch (number) {
+      case FULL -> onFull.run();
+      case ABORTS -> {
+        longMessage = Message.EMPTY;
+        longMessageFilled = 0;
+      }
+      default -> {}
     }
   }
 
@@ -124,6 +138,16 @@ final class Link {
 
   int silentTicks() {
     return silentTicks.get();
+  }
+
+  /** Like {@link #close}, but the socket too drops what it has yet to send. */
+  void reset() {
+    try {
+      socket.setSoLinger(true, 0);
+    } catch (IOException e) {
+      // It is closed already.
+    }
+    close();
   }
 
   /** Also makes {@link #receive} throw. */

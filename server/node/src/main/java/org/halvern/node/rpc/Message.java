@@ -21,6 +21,7 @@ final class Message {
     HELLO(0),
     /** The timeout in milliseconds as an int32, the method's name as a text, and the request. */
     CALL(1),
+    /** With a body, it lets a long reply that has begun be broken off. */
     CANCEL(2),
     /** The end of a call that succeeded. */
     REPLY(3),

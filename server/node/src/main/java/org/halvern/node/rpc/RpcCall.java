@@ -33,4 +33,10 @@ public interface RpcCall {
 
   /** Likewise, until the caller has consented to a note. */
   void awaitConsent();
+
+  /**
+   * Runs this once the reply has been written or dropped, so that its memory stays charged for as
+   * long as it is queued. It must not block.
+   */
+  void keepUntilSent(Runnable release);
 }

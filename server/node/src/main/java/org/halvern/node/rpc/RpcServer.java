@@ -153,6 +153,17 @@ public final class RpcServer implements AutoCloseable {
     connections.forEach(ServedConnection::close);
   }
 
+  /**
+   * Cancels every call of such nodes, and drops all that has yet to leave for them, even from the
+   * sockets. They may connect again at once.
+   */
+  public void resetConnectionsOf(Role callers) {
+    transport
+        .served()
+        .filter(connection -> connection.isOf(callers))
+        .forEach(ServedConnection::reset);
+  }
+
   String name() {
     return self.name();
   }

@@ -137,10 +137,28 @@ final class ServedConnection implements Transport.Watched {
     return link.outbox;
   }
 
-  /** Sends a call's last message, unless it has been cancelled. */
-  void finish(Message last) {
-    if (calls.remove(last.call) != null) {
-      link.outbox.send(last);
+  /** A caller that has left the configuration may have had any role. */
+  boolean isOf(Role role) {
+    String name = callerName;
+    NodeConfig caller = name == null ? null : server.node(name);
+    return name != null && (caller == null || caller.role() == role);
+  }
+
+  void reset() {
+    link.reset();
+    close();
+  }
+
+  /** Sends a call's last message. The call lasts, and can be cancelled, until that is written. */
+  void finish(IncomingCall call, Message last) {
+    link.outbox.send(
+        last,
+        () -> {
+          calls.remove(call.number, call);
+          call.end();
+        });
+    if (call.isCancelled()) {
+      link.outbox.dropReplies(call.number, /* mayAbort= */ false);
     }
   }
 
@@ -157,7 +175,7 @@ final class ServedConnection implements Transport.Watched {
   public long expire(long now, long next) {
     for (IncomingCall call : calls.values()) {
       if (now - call.deadlineNanos >= 0) {
-        cancel(call.number);
+        cancel(call.number, /* mayAbort= */ false);
       }
     }
     return next;
@@ -168,7 +186,7 @@ final class ServedConnection implements Transport.Watched {
     if (!handedOver) {
       link.close();
     }
-    calls.keySet().forEach(this::cancel);
+    calls.keySet().forEach(number -> cancel(number, /* mayAbort= */ false));
   }
 
   private String greet(Socket secured, Message.Type type, ByteBuffer texts) throws IOException {
@@ -209,7 +227,7 @@ final class ServedConnection implements Transport.Watched {
   private void handle(String name, Message message) throws ProtocolException {
     switch (message.type) {
       case CALL -> admit(name, message);
-      case CANCEL -> cancel(message.call);
+      case CANCEL -> cancel(message.call, /* mayAbort= */ message.body.length > 0);
       case CONSENT -> Optional.ofNullable(calls.get(message.call)).ifPresent(IncomingCall::consent);
       default -> throw new ProtocolException("a caller sent " + message.type);
     }
@@ -258,10 +276,11 @@ final class ServedConnection implements Transport.Watched {
     link.outbox.send(Failures.encode(call.call, kind, reason));
   }
 
-  private void cancel(int number) {
+  private void cancel(int number, boolean mayAbort) {
     IncomingCall call = calls.remove(number);
     if (call != null) {
       call.cancel();
     }
+    link.outbox.dropReplies(number, mayAbort);
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.halvern.node.Problem;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.Group;
@@ -143,6 +144,13 @@ public final class Transport implements AutoCloseable {
     if (closed) {
       connection.close();
     }
+  }
+
+  /** Those that others have dialled, and those that this node has offered. */
+  Stream<ServedConnection> served() {
+    return watched.stream()
+        .filter(ServedConnection.class::isInstance)
+        .map(ServedConnection.class::cast);
   }
 
   void forget(Watched connection) {

@@ -166,9 +166,13 @@ public final class SiteQueries implements AutoCloseable {
         memory.charge(bytes);
         call.note(SiteCalls.offer(bytes));
         call.awaitConsent();
+      } else {
+        memory.charge(Math.max(0, bytes - memory.heldBytes()));
       }
       outflow.passSummary(
           call.caller().name(), envelope.getAudit(), bytes, revealed.patients, revealed.instants);
+      memory.shrinkTo(bytes);
+      call.keepUntilSent(memory.share()::close);
       return reply;
     } finally {
       held.decrementAndGet();

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ExecutorService;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.HeapShare;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
@@ -72,12 +73,17 @@ public final class TotalsService implements AutoCloseable {
     if (!wanted.getSite().equals(site) || !views.isServing() || call.isCancelled()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica cannot list that site's codes");
     }
+    if (outflow.pause().isPresent() && views.erasedPatients() > wanted.getHeldLastErasure()) {
+      throw new Refusal(
+          ErrorCode.ERASED_MEANWHILE, "this replica is paused, and has erased a patient since");
+    }
     outflow.requireUnpaused();
     long heapBytes = Math.min(wanted.getHeapBytes(), HeapShare.SITE_TOTALS.bytes());
     return listings.at(SiteCalls.decode(wanted.getVersion()), heapBytes, deadline);
   }
 
   private Totals list(SiteVersion version, long heapBytes) {
+    int lastErasure = views.erasedPatients();
     try (StoreView view = views.open(version, MOST_WAIT_FOR_VERSION)) {
       long waitingRows = views.rowsWaitingAt(version);
       CommonestCodes codes = new CommonestCodes(heapBytes);
@@ -90,6 +96,7 @@ public final class TotalsService implements AutoCloseable {
           .setVersion(SiteCalls.encode(version))
           .setWaitingRows(waitingRows)
           .setTrends(trends)
+          .setLastErasure(lastErasure)
           .build();
     } catch (CorruptStoreException e) {
       views.reportDamage(e);

@@ -112,7 +112,7 @@ record DataSetLoad(
           rows.takePlaceOf(replacedNotes, replacedRows);
         }
         if (replaced != null && (replacedNotes.isEmpty() || !MapFile.in(replacedNotes).isEmpty())) {
-          kept.noteReplaced(shares.getFirst().source().sibling(replaced).state());
+          kept.noteReplaced(shares.getFirst().source().sibling(replaced).state(), replacedNotes);
         }
         intake = read(data, notation, visitFile, shares, ids, rows, isErased, order);
         kept.propose(intake.declared().tables());

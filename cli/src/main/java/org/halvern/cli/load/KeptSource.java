@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
@@ -15,12 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.client.SiteSource;
 import org.halvern.client.SiteSource.State;
 import org.halvern.formats.dataset.Terms;
@@ -65,6 +68,12 @@ final class KeptSource implements Closeable {
   private boolean replacesUnlistedDeal;
   private boolean mayCount;
   private final Set<MapFile> forgotten = EnumSet.noneOf(MapFile.class);
+
+  /**
+   * The changes of the sources whose place the load takes, each with its notes if they are known.
+   */
+  private final Map<Long, Map<String, String>> replaced = new HashMap<>();
+
   private List<String> restored = List.of();
 
   /** Waits for any other command that has it. */
@@ -119,16 +128,40 @@ final class KeptSource implements Closeable {
     }
   }
 
+  /** Those that an unload of the source at its site deletes. */
+  private static List<Path> foldersOf(Path all, SiteSource source) {
+    return Stream.of(pathOf(all, source.site(), source.name()), pathOf(all, null, source.name()))
+        .filter(Files::exists)
+        .toList();
+  }
+
+  /** Says where an unload would delete the rows of loads that the site has lost. */
+  static List<String> stopsAtUnload(Path all, SiteSource source, PrintWriter err)
+      throws IOException {
+    List<String> stops = new ArrayList<>();
+    for (Path path : foldersOf(all, source)) {
+      try (var kept = new KeptSource(path, err)) {
+        State state = source.state();
+        if (kept.isBehind(source.site(), state, kept.folder.newest(List.of(state.change())))) {
+          stops.add(
+              ("site %s has lost loads of this source, as after a restore, and an unload deletes"
+                      + " their only copy in %s. To get them back, repeat the newest load with"
+                      + " --yes, which also removes what was unloaded before them. To delete them"
+                      + " too, give --yes here")
+                  .formatted(source.site(), path));
+        }
+      }
+    }
+    return stops;
+  }
+
   /** Deletes the rows that were kept for a source which the site no longer has. */
   static void forget(Path all, SiteSource source, PrintWriter err) throws IOException {
-    for (Path path :
-        List.of(pathOf(all, source.site(), source.name()), pathOf(all, null, source.name()))) {
-      if (Files.exists(path)) {
-        try (var kept = new KeptSource(path, err)) {
-          // A load may have come in between.
-          if (!source.state().holdsRows()) {
-            kept.folder.delete();
-          }
+    for (Path path : foldersOf(all, source)) {
+      try (var kept = new KeptSource(path, err)) {
+        // A load may have come in between.
+        if (!source.state().holdsRows()) {
+          kept.folder.delete();
         }
       }
     }
@@ -151,7 +184,13 @@ final class KeptSource implements Closeable {
     store = kept;
     lastNotes = Map.copyOf(kept.notes());
     List<SiteSource> strangers = new ArrayList<>(sites.keySet());
-    strangers.removeIf(site -> isKnown(site, kept));
+    // A restored site may have rows from before an unload, which the folder has forgotten.
+    strangers.removeIf(
+        site -> {
+          State state = requireNonNull(sites.get(site));
+          return isKnown(site, kept)
+              || (state.followsLoss() && isBehind(site.site(), state, newest));
+        });
     boolean isConfirmed = folder.isConfirmed(newest);
     restored =
         sites.keySet().stream()
@@ -172,6 +211,8 @@ final class KeptSource implements Closeable {
               .formatted(keptFormat, format));
     }
 
+    // A whole extract forgets the other notes.
+    notes.putAll(Maps.filterKeys(lastNotes, name -> name.startsWith(EMPTY_AT)));
     notes.put(FORMAT, format);
     notes.put(DEAL, deal);
     sites.forEach(
@@ -185,7 +226,7 @@ final class KeptSource implements Closeable {
       kept.close();
       store = null;
       store = folder.open(0, ChangeIds.next(given));
-      sites.values().forEach(this::noteReplaced);
+      sites.values().forEach(state -> noteReplaced(state, Map.of()));
       if (!restored.isEmpty()) {
         forgotten.addAll(Sets.difference(MapFile.in(lastNotes), given));
       }
@@ -209,6 +250,15 @@ final class KeptSource implements Closeable {
     return kept;
   }
 
+  /** Whether the site has acknowledged that load, and is now as it was before it. */
+  private boolean isBehind(String site, State state, long newest) {
+    String followed = folder.notesOf(newest).get(GENERATION_AT + site);
+    return followed != null
+        && folder.isConfirmed(newest)
+        && state.change() != newest
+        && state.generation() <= Long.parseLong(followed);
+  }
+
   /** Whether the kept rows have all that the site has, and nothing that it has since unloaded. */
   private boolean isKnown(SiteSource site, RowStore kept) {
     State state = requireNonNull(sites.get(site));
@@ -220,7 +270,8 @@ final class KeptSource implements Closeable {
   }
 
   /** The load takes the place of that source, without its kept rows. After {@link #begin}. */
-  void noteReplaced(State source) {
+  void noteReplaced(State source, Map<String, String> itsNotes) {
+    replaced.put(source.change(), itsNotes);
     if (isDealt()) {
       formerSites.addAll(source.dealtTo());
       replacesUnlistedDeal |= source.isShare() && source.dealtTo().isEmpty();
@@ -279,6 +330,13 @@ final class KeptSource implements Closeable {
                   + " have what that file said. Give it again; or give --yes if none is needed")
               .formatted(file.option(), path));
     }
+    if (!forgotten.contains(MapFile.SYSTEMS)
+        && replaced.entrySet().stream().anyMatch(this::mayLackSystemsOf)) {
+      stops.add(
+          "this load takes the place of a source whose --systems files may have said more than this"
+              + " one, so some codes would get their old prefix back. Give one file with all their"
+              + " rows; or give --yes if this one is whole");
+    }
     Set<String> gone = sitesIn(lastNotes);
     gone.addAll(formerSites);
     gone.addAll(sitesIn(requireNonNullElse(store().replacedNotes(), Map.of())));
@@ -300,6 +358,15 @@ final class KeptSource implements Closeable {
               .formatted(site));
     }
     return stops;
+  }
+
+  /** A later file adds to the earlier ones, so the last one does not stand for them. */
+  private boolean mayLackSystemsOf(Map.Entry<Long, Map<String, String>> source) {
+    Set<String> known = MapFile.SYSTEMS.rowsIn(source.getValue()).keySet();
+    return ChangeIds.filesOf(source.getKey()).contains(MapFile.SYSTEMS)
+        && !ChangeIds.haveSameSystems(source.getKey(), store().change())
+        && (known.isEmpty()
+            || !MapFile.SYSTEMS.rowsIn(store().notes()).keySet().containsAll(known));
   }
 
   private static Set<String> sitesIn(Map<String, String> notes) {
@@ -364,7 +431,16 @@ final class KeptSource implements Closeable {
         store().sendsAll()
             ? KeptRows.ofAll(follows, store().change())
             : KeptRows.ofPatients(follows, store().change());
-    return rows.dealt(isDealt() ? sites.size() : 0);
+    return (hasLostUnload(site) ? rows.ofWholeSource() : rows).dealt(isDealt() ? sites.size() : 0);
+  }
+
+  private boolean hasLostUnload(SiteSource site) {
+    State state = requireNonNull(sites.get(site));
+    return restored.contains(site.site())
+        && state.followsLoss()
+        && !folder.hasMade(state.change())
+        && state.holdsRows()
+        && state.generation() < Long.parseLong(lastNotes.getOrDefault(EMPTY_AT + site.site(), "0"));
   }
 
   private boolean isDealt() {

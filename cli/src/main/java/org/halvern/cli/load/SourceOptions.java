@@ -161,7 +161,9 @@ final class SourceOptions {
         List.copyOf(declared.tables()),
         declared.successors(),
         KeptRows.NONE,
-        stops);
+        stops,
+        kind == LoadOrder.Kind.RESOURCES ? declared.respelled() : List.of(),
+        LoadOrder.versionFor(kind));
   }
 
   /** What the user has said, now or in an earlier load of the source or of the one it replaces. */

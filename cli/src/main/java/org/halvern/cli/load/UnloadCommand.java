@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ public final class UnloadCommand extends HalvernCommand {
 
   @Option(
       names = "--yes",
-      description = "For the source legacy: removes the events that the command has listed.")
+      description = "Unloads in spite of the stops that the command has printed.")
   private boolean confirmed;
 
   @Override
@@ -63,7 +64,7 @@ public final class UnloadCommand extends HalvernCommand {
         unloadShares(client);
       } else {
         var atSite = new SiteSource(client, site, source);
-        requireConsent(client, List.of(atSite));
+        requireConsent(client, List.of(atSite), List.of(atSite));
         finish(atSite, atSite.unload());
       }
       out()
@@ -74,8 +75,16 @@ public final class UnloadCommand extends HalvernCommand {
     return ExitCode.DONE;
   }
 
-  private void requireConsent(HalvernClient client, List<SiteSource> going) throws IOException {
+  /**
+   * @param asked also those at sites that have no share, which they may have lost
+   */
+  private void requireConsent(
+      HalvernClient client, List<SiteSource> going, Collection<SiteSource> asked)
+      throws IOException {
     var stops = new StopList();
+    for (SiteSource atSite : asked) {
+      stops.add(KeptSource.stopsAtUnload(cluster.directory().sourcesDir(), atSite, err()));
+    }
     for (SiteSource atSite : source.equals(SourceNames.LEGACY) ? going : List.<SiteSource>of()) {
       stops.add(LegacyListing.stopsAt(client, atSite.site()));
     }
@@ -97,7 +106,7 @@ public final class UnloadCommand extends HalvernCommand {
           Refusal.Kind.BAD_INPUT,
           "no site has a dealt source \"%s\". For a site's own, give --site".formatted(source));
     }
-    requireConsent(client, shares);
+    requireConsent(client, shares, states.keySet());
     Map<SiteSource, HeldLoad> held = new ConcurrentHashMap<>();
     Map<SiteSource, LoadReport> saved = new HashMap<>();
     try {

@@ -155,6 +155,19 @@ final class Hospitals implements AutoCloseable {
         event.id(), event.revision() + 1, false, event.patient(), event.code(), time, value, "");
   }
 
+  static Event recoded(Event event, String code) {
+    return new Event(
+        event.id(),
+        event.revision() + 1,
+        false,
+        event.patient(),
+        code,
+        event.time(),
+        event.value(),
+        event.unit(),
+        event.details());
+  }
+
   static long time(String text) {
     return EventTimes.parseDated(text, ZoneOffset.UTC).time();
   }

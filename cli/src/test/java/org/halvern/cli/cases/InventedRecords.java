@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.halvern.model.Event;
 
 /**
  * A hospital's records in one format, which grow and change day by day. A few patients have all
@@ -58,6 +59,11 @@ abstract class InventedRecords {
 
   /** Words by which a stop may name what is ambiguous in these records. */
   List<String> ambiguities() {
+    return List.of();
+  }
+
+  /** What is wrong with the stored events, where a first load would be as wrong. */
+  List<String> faultsOf(List<Event> stored) {
     return List.of();
   }
 

@@ -240,6 +240,29 @@ final class ListedPatientsTest {
         .hasMessageContainingAll("version 1", "the command of the site's release");
   }
 
+  /** A release may spell as two codes what the last one stored as one. */
+  @Test
+  void aRetractionCoversEachPieceOfItsCode() {
+    addEncounters(KeptRows.ofAll(0, 1), piece(0, "X:1 2", ""), piece(1, "Y:3", ""));
+    Event pair = sites.only("p1", "X:1 2");
+    sites.write("a", Hospitals.retraction(pair));
+
+    for (int load = 1; load <= 2; load++) {
+      addEncounters(
+          KeptRows.ofAll(load, load + 1),
+          piece(0, "X:1", "X:1 2"),
+          piece(1, "X:2", "X:1 2"),
+          piece(2, "Y:3", ""));
+      assertThat(sites.events()).map(Event::code).containsExactly("Y:3");
+    }
+  }
+
+  private static Event piece(int place, String code, String written) {
+    Event event = joint("e", place, code, 1);
+    var tags = ImmutableSortedMap.of("table", "Encounter", "written_code", written);
+    return written.isEmpty() ? event : event.with(Details.NONE.withTags(tags));
+  }
+
   private void addEncounters(KeptRows kept, Event... events) {
     send(order(Kind.RESOURCES, Mode.UNSAID, List.of("Encounter")).with(kept), events);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 import static org.halvern.cli.cases.Hospitals.retraction;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -137,15 +138,51 @@ final class LoadAfterLossTest {
 
       sites.restore(backup);
 
-      assertThat(
-              List.of(sites.load(export, "--replace").err(), sites.load(tables, "--replace").err()))
-          .satisfiesExactly(
-              stop -> assertThat(stop).contains("has lost loads", "fresh export"),
-              stop -> assertThat(stop).contains("loaded with --visits"));
+      assertThat(sites.load(export, "--replace").err()).contains("has lost loads", "fresh export");
+      sites.load(tables, "--replace").succeeded();
+      TestCluster.delete(sites.clusterFolder().resolve("sources/a/omop"));
+      assertThat(sites.load(tables, "--replace").err())
+          .as("the stop that shows that the load before it still had its kinds of visits")
+          .contains("loaded with --visits");
       sites.load(tables, "--replace", "--visits", kinds).succeeded();
       sites.load(export, "--replace", "--yes").succeeded();
       sites.load(export, "--replace").succeeded();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedUnloadDoesNotDeleteTheLoadsThatFollowedIt(boolean isDealt) throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      List<String> where = isDealt ? List.of("--deal") : List.of("--site", "a");
+      List<String> load = Lists.asList("load", where.toArray(String[]::new));
+      List<String> unload = Lists.asList("unload", "--source=fhir", where.toArray(String[]::new));
+      InProcessCluster cluster = sites.cluster();
+      String wrong = Fhir.stay("mistaken", 1, "stranger", "2020-01-01", "2020-01-09");
+      cluster.run(load, export(sites, wrong, Fhir.potassium("k0", 1, "p0", 9))).succeeded();
+      Path backup = sites.backUp();
+      cluster.run(unload).succeeded();
+      Path newest = folder;
+      for (int day = 0; day < 3; day++) {
+        newest = export(sites, Fhir.potassium("k" + day, 1, "p" + day, day));
+        cluster.run(load, newest).succeeded();
+      }
+
+      if (cluster.restore("a", backup)) {
+        sites.finishRecovery();
+      }
+
+      assertThat(cluster.run(unload).expect(2).err()).contains("only copy");
+      assertThat(cluster.run(load, newest).expect(2).err()).contains("has lost loads");
+      cluster.run(load, newest, "--yes").succeeded();
+      assertThat(sites.events()).hasSize(3);
+      assertThat(sites.with(POTASSIUM)).containsExactly("p0 0.0", "p1 1.0", "p2 2.0");
+      cluster.run(unload).succeeded();
+    }
+  }
+
+  private static Path export(Hospitals sites, String... resources) throws IOException {
+    return sites.folder("a.ndjson", Fhir.lines(List.of(resources)));
   }
 
   @Test

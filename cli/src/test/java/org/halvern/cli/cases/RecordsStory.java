@@ -2,6 +2,7 @@ package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,9 +53,12 @@ final class RecordsStory extends RefreshStory {
         case 8 -> loadAnOldDelta();
         case 9 -> loseTheFolder();
         case 10 -> loadTwoDeltasInReverse();
+        case 11 -> restore();
         default -> loadDelta();
       }
-      assertThat(oracle.faultsOf(sites.events())).as(story()).isEmpty();
+      List<Event> stored = sites.events();
+      assertThat(oracle.faultsOf(stored)).as(story()).isEmpty();
+      assertThat(records.faultsOf(stored)).as(story()).isEmpty();
     }
   }
 
@@ -104,6 +108,29 @@ final class RecordsStory extends RefreshStory {
       oracle.learn(whole(records.tables()));
       save("after unload", whole(records.tables()));
     }
+  }
+
+  /** Site a loses some loads, and gets them back as the manual says. */
+  private void restore() throws IOException {
+    Path backup = sites.backUp();
+    unloadAndLoadAgain();
+    loadDelta();
+    loadDelta();
+    boolean isRecovering = sites.cluster().restore("a", backup);
+    told.add("restore");
+    String where = isDealt ? "--deal" : "--site=a";
+    assertThat(sites.run("unload", where, "--source", "s" + name).exitCode())
+        .as("an unload in %s", story())
+        .isEqualTo(2);
+    Object[] options = ObjectArrays.concat(deltaOptions(), "--zone=" + records.zone);
+    oracle.noteOverriddenCorrections();
+    assertThat(load("newest", deltas.getLast(), ObjectArrays.concat(options, "--yes")))
+        .as(story())
+        .isTrue();
+    if (isRecovering) {
+      sites.finishRecovery();
+    }
+    oracle.followCorrections(sites.events());
   }
 
   private void loseTheFolder() throws IOException {

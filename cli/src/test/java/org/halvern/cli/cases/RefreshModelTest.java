@@ -41,7 +41,7 @@ final class RefreshModelTest {
     return LongStream.range(first, first + Long.getLong("refresh.seeds", 2));
   }
 
-  /** For a format that shares most of its code with OMOP. */
+  /** For a story that shares most of its code with others. */
   static LongStream fewerSeeds() {
     return System.getProperty("refresh.seeds") == null ? seeds().skip(1) : seeds();
   }
@@ -85,6 +85,14 @@ final class RefreshModelTest {
   @MethodSource("fewerSeeds")
   void syntheaRecords(long seed) throws IOException {
     tell(seed, SyntheaRecords::new);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void aClinicWithItsOwnCodes(long seed) throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      new ClinicStory(seed, sites).tell();
+    }
   }
 
   @Test

@@ -5,7 +5,9 @@ import static org.halvern.cli.cases.Hospitals.retraction;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,47 @@ final class VisitReasonsTest {
         assertThat(sites.with("ADT:discharge")).containsExactly("one 2020-01-09");
       }
     }
+  }
+
+  /** The second reason comes in place of the first, beside it, or after a time with none. */
+  @Test
+  void aReasonOutlastsAVisitThatIsOnlyPartlyRetracted(@TempDir Path folder) throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a"))) {
+      List<String> patients = List.of("recoded", "further", "later", "redated", "bare");
+      sites.load(visits(sites, 1, patients, "1-1", "1-1", "1-1", "", "")).succeeded();
+      for (String patient : patients) {
+        Event visit = sites.only(patient, "ADT:outpatient");
+        Event moved = Hospitals.corrected(visit, 0, Double.NaN).with(visit.details());
+        sites.write("a", patient.equals("redated") ? moved : retraction(visit));
+      }
+
+      sites.load(visits(sites, 2, patients, "2-2", "1-1 2-2", "", "2-2", "2-2")).succeeded();
+      Path last = visits(sites, 3, patients, "2-2", "1-1 2-2", "2-2", "2-2", "2-2");
+      assertThat(sites.load(last).expect(2).err()).contains("now also gives");
+      sites.load(last, "--yes").succeeded();
+      sites.load(last, "--source", "renamed", "--instead-of", "fhir").succeeded();
+
+      assertThat(sites.with("REASON:LOINC:2-2"))
+          .map(line -> line.substring(0, line.indexOf(' ')))
+          .containsExactly("further", "later", "recoded", "redated");
+      assertThat(sites.with("ADT:outpatient")).containsExactly("redated 1970-01-01");
+    }
+  }
+
+  /** An outpatient visit for each patient, with the codes of its reasons. */
+  private static Path visits(Hospitals sites, int version, List<String> patients, String... codes)
+      throws IOException {
+    List<String> resources = new ArrayList<>();
+    for (String patient : patients) {
+      String reasons =
+          Stream.of(codes[resources.size()].split(" "))
+              .filter(code -> !code.isEmpty())
+              .map("{'coding':[{'system':'http://loinc.org','code':'%s'}]}"::formatted)
+              .collect(Collectors.joining(",", ",'reasonCode':[", "]"));
+      String visit = ",'class':{'code':'AMB'},'period':{'start':'2020-01-01'}" + reasons;
+      resources.add(Fhir.resource("Encounter", patient, version, Fhir.subject(patient) + visit));
+    }
+    return export(sites, resources);
   }
 
   private static Path export(Hospitals sites, List<String> resources) throws IOException {

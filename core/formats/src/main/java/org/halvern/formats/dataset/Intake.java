@@ -1,5 +1,7 @@
 package org.halvern.formats.dataset;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -151,6 +153,10 @@ public final class Intake {
       reading.run();
       visitMap.keep();
       systemMap.keepIn(kept.notes());
+      declared.respelled(
+          systemMap.respelled(
+              requireNonNullElse(kept.replacedNotes(), Map.of()),
+              kept.isFirst() || keptBy != Release.CURRENT));
       textMarks.keepIn(kept.notes());
       kept.notes().put(READ_BY, RULES);
       endReading();

@@ -1,11 +1,16 @@
 package org.halvern.formats.dataset;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.formats.Notation;
 import org.halvern.formats.kept.MapFile;
 import org.halvern.formats.table.Table;
@@ -18,6 +23,10 @@ public final class SystemMap {
   private static final String NOTE = MapFile.SYSTEMS.note();
   private static final int MAX_SEEN = 1000;
   private static final Map<String, String> KNOWN = new HashMap<>();
+
+  /** Some codes of these vocabularies get the prefix of another. */
+  private static final Map<String, String> SIBLINGS =
+      Map.of("icd9cm", "icd9proc", "cpt4", "hcpcs", "hcpcs", "cpt4");
 
   static {
     for (String germany :
@@ -44,18 +53,17 @@ public final class SystemMap {
   /** By the systems' keys. An empty vocabulary takes back what was said before. */
   private final Map<String, String> said = new HashMap<>();
 
+  /** Likewise, before this load. */
+  private final Map<String, String> earlier;
+
   private final Map<String, String> seen = new ConcurrentHashMap<>();
 
   /**
    * @param notes those of the kept rows, which have what earlier loads were told
    */
   SystemMap(Map<String, String> notes) {
-    notes.forEach(
-        (name, vocabulary) -> {
-          if (name.startsWith(NOTE)) {
-            said.put(name.substring(NOTE.length()), vocabulary);
-          }
-        });
+    earlier = MapFile.SYSTEMS.rowsIn(notes);
+    said.putAll(earlier);
   }
 
   /**
@@ -88,13 +96,54 @@ public final class SystemMap {
     said.forEach((system, vocabulary) -> notes.put(NOTE + system, vocabulary));
   }
 
+  /**
+   * The prefixes under which a site may have codes that are now spelled otherwise. A release that
+   * respells the codes of a vocabulary must add its name to those of {@code isAnew}.
+   *
+   * @param replaced the notes of a source whose place the load takes
+   * @param isAnew whether the site's events may come from other rules, or from an unknown map
+   */
+  Set<String> respelled(Map<String, String> replaced, boolean isAnew) {
+    Map<String, String> before = new HashMap<>(MapFile.SYSTEMS.rowsIn(replaced));
+    before.putAll(earlier);
+    Set<String> prefixes = new TreeSet<>();
+    for (String system : Sets.union(Sets.union(said.keySet(), before.keySet()), KNOWN.keySet())) {
+      String today = prefixOf(system, said);
+      Stream.of(prefixOf(system, before), isAnew ? keyOfPrefix(system) : today)
+          .filter(prefix -> !prefix.equals(today))
+          .forEach(
+              prefix -> prefixes.addAll(List.of(prefix, SIBLINGS.getOrDefault(prefix, prefix))));
+    }
+    return prefixes;
+  }
+
+  private static String prefixOf(String system, Map<String, String> names) {
+    return keyOfPrefix(nameIn(names, system));
+  }
+
+  private static String keyOfPrefix(String name) {
+    return CodeSystems.bareKey(CodeSystems.vocabulary(name));
+  }
+
+  /** Whether a code with no qualifier has one of those that {@link #respelled} gave. */
+  public static boolean hasPrefixAmong(Set<String> prefixes, String code) {
+    // A URI has colons of its own, and so may the code.
+    return IntStream.range(0, code.length())
+        .filter(at -> code.charAt(at) == ':')
+        .anyMatch(at -> prefixes.contains(CodeSystems.bareKey(code.substring(0, at))));
+  }
+
+  private static String nameIn(Map<String, String> names, String system) {
+    String key = CodeSystems.bareKey(system);
+    String name = names.getOrDefault(key, "");
+    return name.isEmpty() ? KNOWN.getOrDefault(key, system) : name;
+  }
+
   /** The vocabulary's name, or else the system itself. Any thread may call it. */
   public String nameOf(String system) {
     String name = seen.get(system);
     if (name == null) {
-      String key = CodeSystems.bareKey(system);
-      name = said.getOrDefault(key, "");
-      name = name.isEmpty() ? KNOWN.getOrDefault(key, system) : name;
+      name = nameIn(said, system);
       if (seen.size() < MAX_SEEN) {
         seen.put(system, name);
       }

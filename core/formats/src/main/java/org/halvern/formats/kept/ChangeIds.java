@@ -1,15 +1,23 @@
 package org.halvern.formats.kept;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The random ids of a source's loads. A site stores the last, and so outlasts the folder with the
- * one fact that an id tells: its low 16 bits say which {@link MapFile}s the source had.
+ * facts that an id tells. Its low 16 bits say which {@link MapFile}s the source had. If it had code
+ * systems, the next 16 are a digest of all that it was told of them, since release 0.7.
  */
 public final class ChangeIds {
   private static final long LOW_BITS = 0xFFFF;
+
+  private static final long DIGEST_BITS = 0xFFFF_0000L;
 
   /** A whole pattern, since release 0.5 left all the bits random if there were kinds of visits. */
   private static final long SYSTEMS = 0x5A5A;
@@ -24,6 +32,22 @@ public final class ChangeIds {
     return (id & ~LOW_BITS)
         | (files.contains(MapFile.VISITS) ? VISITS : 0)
         | (files.contains(MapFile.SYSTEMS) ? SYSTEMS : 0);
+  }
+
+  /** The id of a load whose source has these notes. */
+  static long withSystems(long id, Map<String, String> notes) {
+    if (!filesOf(id).contains(MapFile.SYSTEMS)) {
+      return id;
+    }
+    String said =
+        Maps.filterValues(MapFile.SYSTEMS.rowsIn(notes), name -> !name.isEmpty()).toString();
+    long digest = Hashing.murmur3_128().hashString(said, UTF_8).asLong();
+    return (id & ~DIGEST_BITS) | (digest & DIGEST_BITS);
+  }
+
+  /** For two loads that both had code systems. */
+  public static boolean haveSameSystems(long one, long other) {
+    return ((one ^ other) & DIGEST_BITS) == 0;
   }
 
   /** The same for all ids that tell the same, and 0 only for 0. */

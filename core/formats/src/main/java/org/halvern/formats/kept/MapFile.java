@@ -2,6 +2,8 @@ package org.halvern.formats.kept;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -21,6 +23,18 @@ public enum MapFile {
     return Stream.of(values())
         .filter(file -> notes.keySet().stream().anyMatch(name -> name.startsWith(file.note())))
         .collect(Collectors.toSet());
+  }
+
+  /** What those notes remember of it, by its keys. */
+  public SortedMap<String, String> rowsIn(Map<String, String> notes) {
+    SortedMap<String, String> rows = new TreeMap<>();
+    notes.forEach(
+        (name, value) -> {
+          if (name.startsWith(note())) {
+            rows.put(name.substring(note().length()), value);
+          }
+        });
+    return rows;
   }
 
   /** The option of a load that names it. */

@@ -94,9 +94,9 @@ public final class RowStore implements Closeable {
     return owner.startsWith(SHARED);
   }
 
-  /** The id of the kept rows after this load. Never 0. */
+  /** The id of the kept rows after this load, once its notes are settled. Never 0. */
   public long change() {
-    return own.described().id();
+    return ChangeIds.withSystems(own.described().id(), notes);
   }
 
   /** Whether no earlier load has left anything. */

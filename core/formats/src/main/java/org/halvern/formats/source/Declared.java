@@ -1,6 +1,7 @@
 package org.halvern.formats.source;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class Declared {
   private final Map<String, String> successors = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
   private final List<String> stops = new ArrayList<>();
+  private List<String> respelled = List.of();
 
   /** The data set has this table or resource type, even if with no rows. */
   public void table(String name) {
@@ -45,6 +47,15 @@ public final class Declared {
    */
   public void stop(String sentence) {
     stops.add(sentence);
+  }
+
+  /** See {@link LoadOrder#respelled}. */
+  public void respelled(Collection<String> prefixes) {
+    respelled = List.copyOf(prefixes);
+  }
+
+  public List<String> respelled() {
+    return respelled;
   }
 
   public List<String> stops() {

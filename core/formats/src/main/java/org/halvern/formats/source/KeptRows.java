@@ -17,6 +17,8 @@ public record KeptRows(Scope scope, long follows, long change, int dealtOver) {
   public enum Scope {
     NONE,
     ALL,
+    /** Also in all other tables, since the site has lost an unload that came before these rows. */
+    SOURCE,
     /** Those of each {@link ListedPatient}. */
     PATIENTS
   }
@@ -27,6 +29,10 @@ public record KeptRows(Scope scope, long follows, long change, int dealtOver) {
 
   public static KeptRows ofPatients(long follows, long change) {
     return new KeptRows(Scope.PATIENTS, follows, change, 0);
+  }
+
+  public KeptRows ofWholeSource() {
+    return new KeptRows(Scope.SOURCE, follows, change, dealtOver);
   }
 
   public KeptRows dealt(int sites) {

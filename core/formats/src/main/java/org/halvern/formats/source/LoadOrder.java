@@ -23,6 +23,8 @@ import org.halvern.model.Refusal;
  * @param tables those that a data set has
  * @param successors for each patient whose record was merged into another, that other
  * @param stops the command's own doubts, which the site shows with its own
+ * @param respelled the prefixes of the codes that earlier loads may have spelled otherwise
+ * @param version for a data set, this also says by whose rules its rows were read
  */
 public record LoadOrder(
     Kind kind,
@@ -33,17 +35,29 @@ public record LoadOrder(
     List<String> tables,
     Map<String, String> successors,
     KeptRows kept,
-    List<String> stops) {
+    List<String> stops,
+    List<String> respelled,
+    int version) {
   public static final String MEDIA_TYPE = "application/x-halvern-load";
 
   /** Event files that only add. */
   public static final LoadOrder PLAIN =
       new LoadOrder(Kind.EVENTS, Mode.ADD, "", false, PatientIds.UNSAID, List.of(), Map.of());
 
-  /** The orders of releases 0.2 and 0.3 name none, and count as version 1. */
-  private static final int VERSION = 2;
+  /**
+   * That of a data set. Raise it with each release that reads some row otherwise, so that no site
+   * judges rows by rules that it does not have.
+   */
+  public static final int VERSION = 3;
+
+  /**
+   * That of event files, and of a data set until release 0.6. The orders of releases 0.2 and 0.3
+   * name none, and count as version 1.
+   */
+  public static final int SECOND_VERSION = 2;
 
   private static final String VERSION_FIELD = "version";
+  private static final String RESPELLED_FIELD = "respelled";
 
   // Version 2 requires these two fields, which only the dealt loads of release 0.5 filled.
   private static final String UNUSED_LIST = "leftElsewhere";
@@ -83,6 +97,11 @@ public record LoadOrder(
     tables = List.copyOf(tables);
     successors = Map.copyOf(successors);
     stops = List.copyOf(stops);
+    respelled = List.copyOf(respelled);
+  }
+
+  public static int versionFor(Kind kind) {
+    return kind == Kind.EVENTS ? SECOND_VERSION : VERSION;
   }
 
   /** For a load with no kept rows, and no stops. */
@@ -94,7 +113,18 @@ public record LoadOrder(
       PatientIds ids,
       List<String> tables,
       Map<String, String> successors) {
-    this(kind, mode, insteadOf, confirmed, ids, tables, successors, KeptRows.NONE, List.of());
+    this(
+        kind,
+        mode,
+        insteadOf,
+        confirmed,
+        ids,
+        tables,
+        successors,
+        KeptRows.NONE,
+        List.of(),
+        List.of(),
+        versionFor(kind));
   }
 
   public LoadOrder with(PatientIds newIds) {
@@ -108,15 +138,30 @@ public record LoadOrder(
   /** With these before its own. */
   public LoadOrder withStops(List<String> more) {
     List<String> all = Stream.concat(more.stream(), stops.stream()).toList();
-    return new LoadOrder(kind, mode, insteadOf, confirmed, ids, tables, successors, kept, all);
+    return new LoadOrder(
+        kind, mode, insteadOf, confirmed, ids, tables, successors, kept, all, respelled, version);
   }
 
   private LoadOrder with(PatientIds newIds, KeptRows rows) {
-    return new LoadOrder(kind, mode, insteadOf, confirmed, newIds, tables, successors, rows, stops);
+    return new LoadOrder(
+        kind,
+        mode,
+        insteadOf,
+        confirmed,
+        newIds,
+        tables,
+        successors,
+        rows,
+        stops,
+        respelled,
+        version);
   }
 
   public void writeTo(OutputStream out) throws IOException {
-    ObjectNode order = JSON.<ObjectNode>valueToTree(this).put(VERSION_FIELD, VERSION);
+    ObjectNode order = JSON.valueToTree(this);
+    if (version == SECOND_VERSION) {
+      order.remove(RESPELLED_FIELD);
+    }
     order.putArray(UNUSED_LIST);
     order.withObjectProperty("kept").putObject(UNUSED_MAP);
     byte[] json = JSON.writeValueAsBytes(order);
@@ -134,7 +179,7 @@ public record LoadOrder(
       }
       if (JSON.readTree(in.readNBytes(length)) instanceof ObjectNode order && order.has("kind")) {
         int version = order.path(VERSION_FIELD).asInt(1);
-        if (version != VERSION) {
+        if (version != VERSION && version != SECOND_VERSION) {
           throw new Refusal(
               Refusal.Kind.BAD_INPUT,
               "this load's order has version %d, and the site reads version %d. Use the command of the site's release"
@@ -143,7 +188,10 @@ public record LoadOrder(
         if (order.get("kept") instanceof ObjectNode kept) {
           kept.remove(UNUSED_MAP);
         }
-        return JSON.treeToValue(order.remove(List.of(VERSION_FIELD, UNUSED_LIST)), LoadOrder.class);
+        if (version == SECOND_VERSION) {
+          order.putArray(RESPELLED_FIELD);
+        }
+        return JSON.treeToValue(order.remove(List.of(UNUSED_LIST)), LoadOrder.class);
       }
     } catch (EOFException | JacksonException _) {
       // The cause may quote a patient.

@@ -189,13 +189,22 @@ public record Original(
   public static List<String> aliasesOf(Event event) {
     Map<String, String> tags = event.details().tags();
     return Streams.concat(
-            Stream.of(event.code() + " " + event.localDate()),
+            Stream.of(dated(event.code(), event)),
             Stream.of(Tags.STANDARD_ID, Tags.SOURCE_ID).filter(tags::containsKey).map(tags::get),
             event.details().rowCodes().stream().filter(code -> !code.equals(event.code())))
         .map(Original::digest)
         .distinct()
         .limit(MAX_ALIASES)
         .toList();
+  }
+
+  /** The first of the event's aliases, if it had that code. */
+  public static String datedCodeOf(String code, Event event) {
+    return digest(dated(code, event));
+  }
+
+  private static String dated(String code, Event event) {
+    return code + " " + event.localDate();
   }
 
   /** For two events of one row. Those of a stay each say something of their own. */

@@ -49,7 +49,9 @@ record CarriedCorrection(
     Event both = unchanged;
     var after = new RowFields(before.stored());
     for (Field field : RowFields.in(correction, today)) {
-      if (before.get(field).equals(field.digestOf(today))) {
+      // The tag of how the row writes its code says nothing of a code that was corrected.
+      if (before.get(field).equals(field.digestOf(today))
+          || (RowFields.isWrittenCode(field) && isCorrected(RowField.CODE, before))) {
         continue;
       }
       if (isCorrected(field, before)) {

@@ -21,7 +21,6 @@ import org.halvern.formats.source.Records;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.model.Qualifiers;
-import org.halvern.site.state.RowFields;
 import org.halvern.site.state.Suspects;
 import org.halvern.storage.NewestRows;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +64,9 @@ final class CorrectedResource {
   /** Those that release 0.2 did not store, so that none of its retractions can mean them. */
   private final Set<Integer> neverStored = new HashSet<>();
 
+  /** The ids of the corrections whose codes the resource no longer gives in that spelling. */
+  private final Set<String> respelled = new HashSet<>();
+
   private boolean hasShifted;
   private boolean knowsStoredRows;
   private int lastStoredOrdinal = -1;
@@ -87,12 +89,15 @@ final class CorrectedResource {
   /** Since the correction, a load may have given its code's system another vocabulary, or none. */
   private Slot inTodaysVocabulary(Slot slot) {
     Original row = slot.original;
-    if (row == null || events.stream().anyMatch(event -> Original.hadCode(event, row.code()))) {
+    if (row == null || events.stream().map(Original::codeOf).anyMatch(row.code()::equals)) {
       return slot;
     }
-    var fields = new RowFields(row.fields());
+    respelled.add(slot.correction.id());
+    if (events.stream().anyMatch(event -> Original.hadCode(event, row.code()))) {
+      return slot;
+    }
     return open.stream()
-        .filter(place -> fields.hasWrittenCodeOf(events.get(place)))
+        .filter(place -> CodesAsWritten.isSameCode(row, events.get(place)))
         .min(Comparator.comparingInt(place -> Math.abs(place - slot.ordinal)))
         .map(place -> row.withCodeOf(events.get(place)))
         .map(today -> new Slot(slot.ordinal, slot.correction, today, slot.isOriginalStored))
@@ -192,10 +197,11 @@ final class CorrectedResource {
   }
 
   private boolean isStranger(LoadRequest request, Original known) {
-    return known
-        .forms()
-        .noneMatch(
-            form -> keepsPatientOf(form, request) || events.stream().anyMatch(form::saysTheSameAs));
+    return known.forms().noneMatch(form -> keepsPatientOf(form, request) || hasAsItWas(form));
+  }
+
+  private boolean hasAsItWas(Original row) {
+    return events.stream().anyMatch(event -> CodesAsWritten.saysTheSame(row, event));
   }
 
   /**
@@ -279,7 +285,7 @@ final class CorrectedResource {
     for (Slot slot : isNew ? slots : List.<Slot>of()) {
       if (slot.original != null
           && slot.original.isOf(request.patient(events.getFirst().patient()))
-          && events.stream().anyMatch(slot.original::saysTheSameAs)) {
+          && hasAsItWas(slot.original)) {
         request.stop(
             ("at site %s, the event %s of the source %s was corrected or retracted by id, and this"
                     + " export has it as it was. If that is the same server, give --instead-of %3$s to"
@@ -438,6 +444,7 @@ final class CorrectedResource {
       }
       unknown.forEach(slot -> take(slot.ordinal, slot));
     }
+    Map.copyOf(matches).forEach(this::takeOtherPieces);
     Map.copyOf(matches).forEach(this::takeNewCodings);
     recoded.stream()
         .filter(slot -> !matches.containsValue(slot))
@@ -464,6 +471,16 @@ final class CorrectedResource {
                   Differences.tableOf(likeliest),
                   likeliest.code(),
                   EventTimes.formatDate(likeliest.localDate())));
+    }
+  }
+
+  /** A correction of a code that is now spelled as several stands for them all. */
+  private void takeOtherPieces(int ordinal, Slot slot) {
+    for (int place :
+        respelled.contains(slot.correction.id()) ? List.copyOf(open) : List.<Integer>of()) {
+      if (CodesAsWritten.arePiecesOfOneCode(events.get(ordinal), events.get(place))) {
+        take(place, slot);
+      }
     }
   }
 

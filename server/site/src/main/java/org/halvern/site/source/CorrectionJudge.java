@@ -92,6 +92,8 @@ final class CorrectionJudge {
 
   private final CorrectionsWithoutRows withoutRows = new CorrectionsWithoutRows();
   private final JoinedStays joinedStays;
+  private final CodesAsWritten codesAsWritten = new CodesAsWritten();
+  private final OutdatedCodes outdatedCodes;
   private final Suspects ofNewEvents;
   private final Suspects ofNewRows;
   private final Suspects ofDelta;
@@ -112,6 +114,7 @@ final class CorrectionJudge {
     this.stored = stored;
     this.corrections = corrections;
     joinedStays = new JoinedStays(request);
+    outdatedCodes = new OutdatedCodes(request);
     newTables = findNewTables();
     try (NewestRows.Finder finder = stored.new Finder()) {
       if (request.isDataSet() && request.replacesLegacy()) {
@@ -195,6 +198,10 @@ final class CorrectionJudge {
             .or(() -> recall(correction, finder))
             .filter(request::isOwn)
             .orElse(null);
+    if (original != null && isOfResources()) {
+      codesAsWritten.watch(original, correction);
+      outdatedCodes.note(correction);
+    }
     if (original != null && original.hasLeft()) {
       withoutRows.noteLeftEarlier(
           Suspects.leftRow(original, correction, isOfResources()), correction);
@@ -370,7 +377,7 @@ final class CorrectionJudge {
               && withRetractedStay.contains(Original.patientOf(event)))) {
         gains.add(event);
       }
-      ofNewEvents.noteNew(event);
+      ofNewEvents.noteNew(event, codesAsWritten.formerKeysOf(event));
       if (!isOnlyKept) {
         ofDelta.noteNew(event);
       }
@@ -394,7 +401,7 @@ final class CorrectionJudge {
     Corrected known = corrected.get(correction.id());
     if (known != null
         && isOfResources()
-        && Original.hadCode(event, known.original.code())
+        && CodesAsWritten.isSameCode(known.original, event)
         && seen.putIfAbsent(correction.id(), event) == null) {
       carriedBytes.add(Held.inEvent(event) + Held.inEntries(1));
     }
@@ -484,6 +491,7 @@ final class CorrectionJudge {
       }
     }
     new DealtCorrections(request, corrections, lacking, seen).stopIfAny(stored);
+    outdatedCodes.stopIfAny(corrections, carried);
     gains.forEach(this::stopIfOfRetractedRow);
     ofNewEvents.stopsFor(doubted).forEach(request::stop);
     ofDelta.stopsFor(kept).forEach(request::stop);

@@ -218,6 +218,7 @@ final class DataSetEvents {
         isDisowned
             && corrected.values().stream().allMatch(this::retractsRowThatNeverLeft)
             && corrected.containsKey(0)
+            && !hadUnretracted(sent.getFirst())
             && Differences.tableOf(sent.getFirst()).equals("Encounter");
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
       Event event = sent.get(ordinal);
@@ -312,12 +313,31 @@ final class DataSetEvents {
         id -> batch.findOwnId(id).filter(row -> !row.event().deleted()).isPresent();
     if (isReason(sent)) {
       boolean falls =
-          ids.former().stream().allMatch(id -> corrections.find(batch.finder, id).isPresent())
-              && !isLive.test(ids.stored());
+          !ids.former().isEmpty()
+              && ids.former().stream().allMatch(id -> isDisowned(id, sent))
+              && !hadUnretracted(sent);
       return falls ? ids.former().stream() : Stream.empty();
     }
     return ids.former().stream()
         .filter(id -> !id.startsWith(ids.resource()) || !isLive.test(ids.stored()));
+  }
+
+  /** A visit whose time was merely corrected keeps its reasons. */
+  private boolean isDisowned(String id, Event reason) {
+    return corrections
+        .find(batch.finder, id)
+        .filter(
+            found ->
+                found.deleted()
+                    || corrections.lastOriginal(batch.finder, id).isEmpty()
+                    || takesFromItsPatient(found, reason))
+        .isPresent();
+  }
+
+  /** Of the event's resource, under any name that its source has had. */
+  private boolean hadUnretracted(Event sent) {
+    return corrections.namingsButRivals().stream()
+        .anyMatch(naming -> resources.hadUnretracted(naming.of(sent.id()).resource()));
   }
 
   private static boolean isReason(Event event) {

@@ -27,7 +27,9 @@ final class KeptTables {
           "another command has loaded or unloaded the source %s at site %s meanwhile; run the load again"
               .formatted(request.name(), request.site()));
     }
-    if (request.order().mode() != LoadOrder.Mode.REPLACE || request.isOfSomePatients()) {
+    boolean isWhole =
+        request.order().mode() == LoadOrder.Mode.REPLACE || request.coversEveryTable();
+    if (!isWhole || request.isOfSomePatients()) {
       requireAllKept(request, stored);
     }
   }

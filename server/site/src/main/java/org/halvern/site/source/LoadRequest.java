@@ -358,9 +358,14 @@ public final class LoadRequest {
     return replaces() && order.tables().contains(table);
   }
 
-  /** Whether a replace covers the source's other tables too, whose patients would be misnamed. */
+  /**
+   * Whether a replace covers the source's other tables too, as when their patients would be
+   * misnamed.
+   */
   boolean coversEveryTable() {
-    return !isDataSet() || changesIds(source(), order);
+    return !isDataSet()
+        || changesIds(source(), order)
+        || order.kept().scope() == KeptRows.Scope.SOURCE;
   }
 
   /** The name under which the site stores a patient of the load. */

@@ -51,6 +51,16 @@ final class StoredResources {
         .toList();
   }
 
+  /** Whether a resource has or had an event that nobody has retracted. */
+  boolean hadUnretracted(String resource) {
+    return usedBy(resource).stream()
+        .anyMatch(
+            used ->
+                used.row == null
+                    ? !used.code.equals(SupersededId.NO_CODE)
+                    : !used.row.event().deleted());
+  }
+
   /** The uncorrected events that a resource has in any source, or had until an unload. */
   List<Event> lastEventsOf(String resource) {
     List<Event> events = new ArrayList<>();

@@ -106,6 +106,10 @@ public final class RowFields {
     return get(new Tag(Tags.WRITTEN_CODE)).equals(Original.digestOf(written));
   }
 
+  public static boolean isWrittenCode(Field field) {
+    return field.equals(new Tag(Tags.WRITTEN_CODE));
+  }
+
   public void put(Field field, String digest) {
     digests.compute(keyOf(field), (_, _) -> digest.isEmpty() ? null : digest);
   }

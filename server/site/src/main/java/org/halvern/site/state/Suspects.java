@@ -90,7 +90,7 @@ public final class Suspects {
   }
 
   /** The extract may come to say what the correction does. */
-  private static Stream<Original> formsOf(Original row, Event correction) {
+  public static Stream<Original> formsOf(Original row, Event correction) {
     return correction.deleted()
         ? row.forms()
         : Stream.concat(row.forms(), Stream.of(Original.of(row.id(), correction)));
@@ -98,6 +98,13 @@ public final class Suspects {
 
   private static Stream<String> keysOfCode(Original row) {
     return Stream.of("", row.content()).map(more -> row.patient() + row.code() + more);
+  }
+
+  /** Those of the event's keys that have its code, if that were the row's. */
+  public static Stream<String> keysUnderCodeOf(Original row, Event event) {
+    String coded = row.patient() + row.code();
+    return Stream.concat(
+        Stream.of(coded, coded + Original.contentOf(event)), keyOfValue(coded, event).stream());
   }
 
   /** A transfer is dated by the Encounter that gives it, so one of another date is another. */
@@ -113,6 +120,11 @@ public final class Suspects {
 
   /** An erased patient's event never counts, so it can double no correction. */
   public void noteNew(Event event) {
+    noteNew(event, List.of());
+  }
+
+  /** Likewise, with further keys. */
+  public void noteNew(Event event, List<String> more) {
     String patient = wanted.isEmpty() ? "" : Original.patientOf(event);
     if (patients.contains(patient) && !withdrawals.erases(event.patient())) {
       newcomers.putIfAbsent(patient, event);
@@ -120,15 +132,16 @@ public final class Suspects {
       Streams.concat(
               LeftRow.keysOf(event).stream(),
               Stream.of(keyInTable(patient, table, Original.contentOf(event))),
-              keyOfValue(patient, event).stream())
+              keyOfValue(patient + Original.codeOf(event), event).stream(),
+              more.stream())
           .filter(wanted::contains)
           .forEach(key -> newcomers.putIfAbsent(key, event));
     }
   }
 
-  private static Optional<String> keyOfValue(String patient, Event event) {
+  private static Optional<String> keyOfValue(String patientAndCode, Event event) {
     return event.hasValue()
-        ? Optional.of(patient + Original.codeOf(event) + RowField.RESULT.digestOf(event) + OF_VALUE)
+        ? Optional.of(patientAndCode + RowField.RESULT.digestOf(event) + OF_VALUE)
         : Optional.empty();
   }
 

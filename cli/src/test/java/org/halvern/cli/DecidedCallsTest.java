@@ -51,6 +51,8 @@ class DecidedCallsTest {
 
     assertThat(undecided)
         .containsExactlyInAnyOrder(
+            // For entries of release 0.6 and earlier.
+            "AmbiguousWrites calls Finder.findRemovedAtEvenIfPurged",
             // It only deletes scratch files.
             "Folders calls Deletions.ofFolder",
             // These only narrow a search, whose every find is then checked.

@@ -2,6 +2,8 @@ package org.halvern.site;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -67,6 +69,9 @@ record SiteStatus(
           .ifPresent(corrections -> problems.add(toSendAgain(corrections)));
     }
     read(_ -> memory.problem()).flatMap(problem -> problem).ifPresent(problems::add);
+    if (Files.exists(state.ambiguousWrites())) {
+      problems.add(ambiguous(state.ambiguousWrites()));
+    }
     chores.forEach(chore -> chore.problem().ifPresent(problems::add));
     return member.toNodeStatus(problems, read(this::describe).orElse(Map.of()));
   }
@@ -90,6 +95,15 @@ record SiteStatus(
                 Problem.Cause.OTHER,
                 "of %d waiting corrections, these have waited over an hour, or since an upgrade: %s. Send their other parts, or withdraw them"
                     .formatted(notes.waitingCount(), String.join(", ", old))));
+  }
+
+  private static Problem ambiguous(Path list) {
+    return new Problem(
+        Problem.Cause.OTHER,
+        "some writes of release 0.6.0 or earlier now count as saved, though their senders may have"
+            + " got 409. The position of each, and the id of a correction in it, are in "
+            + list
+            + ". Tell those senders, and then delete that file");
   }
 
   private static Problem toSendAgain(List<Event> corrections) {

@@ -46,6 +46,7 @@ final class StoreUpkeep {
   }
 
   private void doWhatIsDue() {
+    state.contents().endReplay();
     if (state.contents().takeWishForCheckpoint()) {
       replica.requestCheckpoint();
     }

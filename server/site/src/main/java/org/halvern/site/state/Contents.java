@@ -63,6 +63,7 @@ public final class Contents {
   private final FinishedChanges finished;
   private final StagedLoads loads;
   private final WriteApplier writes;
+  private final AmbiguousWrites ambiguous;
   private final OrphanedRows orphans;
   private final EarlierDataSets earlierDataSets = new EarlierDataSets(this);
 
@@ -83,7 +84,8 @@ public final class Contents {
   /** The size of the staged loads in the newest checkpoint. */
   private volatile long savedStagedBytes;
 
-  private Contents(Path folder, EventStore store, SiteCheckpoint saved, Mark mark)
+  private Contents(
+      Path folder, EventStore store, SiteCheckpoint saved, Mark mark, Path ambiguousList)
       throws IOException {
     this.folder = folder;
     this.store = store;
@@ -92,6 +94,7 @@ public final class Contents {
     this.sources = new Sources(saved.getSources());
     this.finished = new FinishedChanges(sources, saved.getFinished());
     this.loads = new StagedLoads(folder, store, sources, finished);
+    this.ambiguous = new AmbiguousWrites(store, ambiguousList);
     this.writes =
         new WriteApplier(
             store,
@@ -99,6 +102,7 @@ public final class Contents {
             sources,
             finished,
             loads,
+            ambiguous,
             this::expiredBefore,
             saved.getRefusedNoncesList());
     this.checkpointFormat = Math.max(Commands.FIFTH_FORMAT, saved.getFormat());
@@ -108,22 +112,28 @@ public final class Contents {
             saved.hasReportablePosition()
                 ? new Mark(saved.getReportablePosition(), saved.getReportableHash())
                 : mark);
+    if (checkpointFormat > Commands.SEVENTH_FORMAT) {
+      ambiguous.close();
+    }
+    keepUnloadedRowsForReplay();
     facts.renewTies(sources);
     publish(mark);
   }
 
-  static Contents restore(Path folder, Path checkpoint, Mark mark, StoreOptions options)
+  static Contents restore(
+      Path folder, Path checkpoint, Mark mark, StoreOptions options, Path ambiguousList)
       throws IOException {
     Path storeFolder = folder.resolve(STORE_FOLDER);
     if (mark.equals(Mark.START)) {
       EventStore empty = EventStore.create(storeFolder, options);
-      return new Contents(folder, empty, SiteCheckpoint.getDefaultInstance(), mark);
+      return new Contents(folder, empty, SiteCheckpoint.getDefaultInstance(), mark, ambiguousList);
     }
     Path stateFile = checkpoint.resolve(STATE_FILE);
     SiteCheckpoint saved = SiteCheckpoint.parseFrom(Files.readAllBytes(stateFile));
     Commands.checkFormat(stateFile.toString(), saved.getFormat());
     Contents contents =
-        new Contents(folder, EventStore.open(storeFolder, checkpoint, options), saved, mark);
+        new Contents(
+            folder, EventStore.open(storeFolder, checkpoint, options), saved, mark, ambiguousList);
     try {
       contents.store.expireBefore(saved.getExpiredBefore());
       contents.loads.restore(saved.getStagedLoadsList(), checkpoint);
@@ -259,6 +269,16 @@ public final class Contents {
     return store.outdatedCheckpointBytes() + savedStagedBytes;
   }
 
+  /** Whether some source was emptied, and older snapshots still have its rows. */
+  public boolean hasUnloadedRows() {
+    return sources.lastEmptiedBy(Long.MAX_VALUE) > expiredBefore;
+  }
+
+  /** Says that the replica serves, so that the entries to come are no replay. */
+  public void endReplay() {
+    ambiguous.endReplay();
+  }
+
   /** True once after stored text was made normal, which a restart should not have to repeat. */
   public boolean takeWishForCheckpoint() {
     return isCostlyToReplay.getAndSet(false);
@@ -287,6 +307,9 @@ public final class Contents {
     Command command = Commands.decode(entry.command());
     long stamp = entry.position();
     checkpointFormat = Math.max(checkpointFormat, command.getFormat());
+    if (checkpointFormat > Commands.SEVENTH_FORMAT) {
+      ambiguous.close();
+    }
     if (command.getFormat() > Commands.FIRST_FORMAT && !facts.isUpgraded()) {
       facts.upgrade(stamp);
     }
@@ -432,6 +455,9 @@ public final class Contents {
 
   private void purge(long stamp, PurgePatients purge, boolean takesHolds) {
     withdrawals().notePurge(purge);
+    if (purge.getPatientsCount() + purge.getMergedAwayCount() > 0) {
+      keepUnloadedRowsForReplay();
+    }
     if (purge.getPatientsCount() > 0) {
       facts.countChanged(
           store.purge(stamp, RoaringBitmap.bitmapOf(Ints.toArray(purge.getPatientsList()))));
@@ -444,6 +470,12 @@ public final class Contents {
           stamp,
           RoaringBitmap.bitmapOf(Ints.toArray(merged.getPatientsList())),
           Set.copyOf(merged.getSourcesList()));
+    }
+  }
+
+  private void keepUnloadedRowsForReplay() {
+    if (hasUnloadedRows()) {
+      ambiguous.keepRows();
     }
   }
 
@@ -534,6 +566,7 @@ public final class Contents {
 
   void close() {
     replaced = true;
+    ambiguous.close();
     loads.close();
     store.close();
     Folders.discard(folder);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
@@ -29,14 +30,17 @@ import org.halvern.storage.NewestRows.Row;
  * @param conflicts the stored events that a merge has raised past a revision of the write
  * @param objections why it is refused, if a load has dropped or changed one of its events
  * @param unloadedIds those of the unloaded rows that it corrects
+ * @param ambiguousIds those that release 0.6 may have refused, and that pass here
  */
 record Originals(
     List<Event> rows,
     Set<String> sources,
     List<BatchOutcome.Conflict> conflicts,
     List<String> objections,
-    List<String> unloadedIds) {
-  static final Originals NONE = new Originals(List.of(), Set.of(), List.of(), List.of(), List.of());
+    List<String> unloadedIds,
+    List<String> ambiguousIds) {
+  static final Originals NONE =
+      new Originals(List.of(), Set.of(), List.of(), List.of(), List.of(), List.of());
 
   /**
    * @param format that of the write's entry
@@ -46,6 +50,7 @@ record Originals(
       List<Event> write,
       EventStore store,
       Supplier<UnloadedRows> unloaded,
+      AmbiguousWrites ambiguous,
       int format,
       boolean areOwnIds) {
     // By their places, since a heavy batch fits in the heap only while its events are packed.
@@ -68,6 +73,7 @@ record Originals(
             new TreeSet<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new ArrayList<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
@@ -79,7 +85,7 @@ record Originals(
                       row -> found.note(write.get(place), row.event(), finder, format),
                       () ->
                           found.noteUnknown(
-                              write.get(place), finder, unloaded, format, areOwnIds)));
+                              write.get(place), finder, unloaded, ambiguous, format, areOwnIds)));
     }
     return found;
   }
@@ -88,14 +94,27 @@ record Originals(
       Event sent,
       NewestRows.Finder finder,
       Supplier<UnloadedRows> unloaded,
+      AmbiguousWrites ambiguous,
       int format,
       boolean areOwnIds) {
     SupersededId.objectionTo(sent, id -> !finder.findWithWaiting(id).isEmpty())
         .ifPresent(objections::add);
     if (format > Commands.FIFTH_FORMAT && SupersededId.mayNameOne(sent)) {
-      unloaded.get().objectionTo(sent, finder).ifPresent(objections::add);
-      if (format > Commands.SIXTH_FORMAT) {
-        unloaded.get().objectionIfForgotten(sent, finder, areOwnIds).ifPresent(objections::add);
+      Function<UnloadedRows, Optional<String>> objectionBy =
+          rows ->
+              rows.objectionTo(sent, finder)
+                  .or(
+                      () ->
+                          format > Commands.SIXTH_FORMAT
+                              ? rows.objectionIfForgotten(sent, finder, areOwnIds)
+                              : Optional.empty());
+      Optional<String> objection = objectionBy.apply(unloaded.get());
+      Optional<String> other =
+          ambiguous.withPurged(unloaded.get()).map(objectionBy).orElse(objection);
+      if (objection.isPresent() == other.isPresent()) {
+        objection.ifPresent(objections::add);
+      } else {
+        ambiguousIds.add(sent.id());
       }
       if (unloaded.get().isCorrectedBy(sent, finder)) {
         unloadedIds.add(sent.id());

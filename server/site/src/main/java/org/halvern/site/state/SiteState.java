@@ -66,6 +66,11 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
     return current == null ? Withdrawals.NONE : current.withdrawals().list();
   }
 
+  /** The file that lists {@link AmbiguousWrites}. It exists only if there were any. */
+  public Path ambiguousWrites() {
+    return scratch.resolveSibling("ambiguous-writes.csv");
+  }
+
   /** Tries again to delete the scratch files that would not go, and says whether all have. */
   public boolean finishDeletions() {
     return Deletions.finishIn(scratch);
@@ -76,7 +81,8 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
     close();
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "state-");
     try {
-      contents = watched(() -> Contents.restore(folder, checkpoint, mark, options));
+      contents =
+          watched(() -> Contents.restore(folder, checkpoint, mark, options, ambiguousWrites()));
     } finally {
       if (contents == null) {
         Folders.discard(folder);

@@ -21,6 +21,12 @@ import org.halvern.storage.NewestRows.Row;
  * of it is there until the older snapshots expire. Safe for many threads.
  */
 public final class UnloadedRows {
+  /** Finds an id's row among those that were removed at a stamp. */
+  interface Lookup {
+    Optional<Row> find(NewestRows.Finder finder, long stamp, String id);
+  }
+
+  private final Lookup removed;
   private final Map<String, Long> lastUnloads = new TreeMap<>();
 
   /** The newest first. */
@@ -33,6 +39,7 @@ public final class UnloadedRows {
    * @param isKept whether the site has all rows that were removed at a stamp
    */
   public UnloadedRows(Map<String, Source> sources, LongPredicate isKept) {
+    removed = NewestRows.Finder::findRemovedAt;
     var all = new TreeSet<Long>(Comparator.reverseOrder());
     sources.forEach(
         (name, source) -> {
@@ -61,6 +68,18 @@ public final class UnloadedRows {
     mayHaveReturned = wereDealt || hasLoadedSince;
   }
 
+  private UnloadedRows(UnloadedRows other, Lookup removed) {
+    this.removed = removed;
+    lastUnloads.putAll(other.lastUnloads);
+    stamps = other.stamps;
+    mayHaveReturned = other.mayHaveReturned;
+    forgotten = other.forgotten;
+  }
+
+  UnloadedRows foundBy(Lookup lookup) {
+    return new UnloadedRows(this, lookup);
+  }
+
   /** Their stamps, by the sources' names. */
   public Map<String, Long> lastUnloads() {
     return lastUnloads;
@@ -69,7 +88,7 @@ public final class UnloadedRows {
   public Optional<Row> find(NewestRows.Finder finder, String id) {
     return stamps.isEmpty()
         ? Optional.empty()
-        : stamps.stream().flatMap(stamp -> finder.findRemovedAt(stamp, id).stream()).findFirst();
+        : stamps.stream().flatMap(stamp -> removed.find(finder, stamp, id).stream()).findFirst();
   }
 
   /** For an event whose id is not stored: whether a reload must know of it. */
@@ -120,7 +139,7 @@ public final class UnloadedRows {
       return finder.find(UnloadedId.rowIdOf(sent.id())).map(_ -> askForNewExport(sent));
     } else if (originalOf(finder, sent.id()).isEmpty()) {
       return Optional.empty(); // It was no extract's row, so its revisions may come in any order.
-    } else if (mayHaveReturned || finder.findRemovedAt(stamps.getFirst(), sent.id()).isEmpty()) {
+    } else if (mayHaveReturned || removed.find(finder, stamps.getFirst(), sent.id()).isEmpty()) {
       return Optional.of(askForNewExport(sent));
     }
     return FormerValues.objectionTo(sent, row.get().event(), id -> find(finder, id).isPresent());

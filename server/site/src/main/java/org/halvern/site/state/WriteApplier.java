@@ -34,6 +34,7 @@ final class WriteApplier {
   private final Sources sources;
   private final FinishedChanges finished;
   private final StagedLoads loads;
+  private final AmbiguousWrites ambiguous;
   private final LongSupplier expiredBefore;
 
   /** The last entry in which a write stored rows that are no events, and so are not counted. */
@@ -45,12 +46,14 @@ final class WriteApplier {
       Sources sources,
       FinishedChanges finished,
       StagedLoads loads,
+      AmbiguousWrites ambiguous,
       LongSupplier expiredBefore,
       List<Long> refusedNonces) {
     this.expiredBefore = expiredBefore;
     this.sources = sources;
     this.finished = finished;
     this.loads = loads;
+    this.ambiguous = ambiguous;
     this.store = store;
     this.facts = facts;
     this.refusedNonces = new LinkedHashSet<>(refusedNonces);
@@ -217,7 +220,17 @@ final class WriteApplier {
     Originals originals =
         format <= Commands.SECOND_FORMAT
             ? Originals.NONE
-            : Originals.of(events, store, Suppliers.memoize(this::unloadedRows), format, areOwnIds);
+            : Originals.of(
+                events, store, Suppliers.memoize(this::unloadedRows), ambiguous, format, areOwnIds);
+    Verdict verdict = saveWith(stamp, originals, events, save);
+    if (verdict.hasStored() || verdict.hasPartStamp()) {
+      ambiguous.list(stamp, originals.ambiguousIds());
+    }
+    return verdict;
+  }
+
+  private Verdict saveWith(
+      long stamp, Originals originals, List<Event> events, Function<List<Event>, Verdict> save) {
     if (!originals.conflicts().isEmpty()) {
       return verdict(originals.conflicts().getFirst());
     } else if (!originals.objections().isEmpty()) {

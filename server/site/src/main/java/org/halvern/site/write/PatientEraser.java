@@ -53,6 +53,9 @@ public final class PatientEraser {
       return;
     }
     Contents contents = state.contents();
+    if (!log.replica().hasSwitched() && contents.hasUnloadedRows()) {
+      return; // Replicas of release 0.6 fork on a purge of such rows. The patients stay hidden.
+    }
     WithdrawalsState progress = contents.withdrawals().progress();
     long due = rest.passed() ? progress.getMentionedAt() : progress.getOrderedAt();
     if (due > progress.getPurgedThrough()

@@ -38,6 +38,10 @@ abstract class AppliedEntries {
   @TempDir Path folder;
   SiteState state;
   long position;
+
+  /** That of the entries which name none. */
+  int format = Commands.FORMAT;
+
   private long nonce;
 
   @BeforeEach
@@ -77,7 +81,8 @@ abstract class AppliedEntries {
     List<Path> files = Folders.list(upload);
     StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
     files.forEach(file -> load.addFileNames(file.getFileName().toString()));
-    byte[] command = Commands.encode(Command.newBuilder().setStageLoad(load));
+    byte[] command =
+        Command.newBuilder().setStageLoad(load).setFormat(format).build().toByteArray();
     state.apply(new LogEntry(next(), ByteBuffer.wrap(command), files));
     Folders.discard(upload);
   }
@@ -93,7 +98,7 @@ abstract class AppliedEntries {
   }
 
   List<Verdict> apply(Command.Builder command) throws IOException {
-    return apply(Commands.FORMAT, command);
+    return apply(format, command);
   }
 
   void applyOld(Command.Builder command) throws IOException {

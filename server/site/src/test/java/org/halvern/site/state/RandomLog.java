@@ -32,6 +32,8 @@ import org.halvern.site.proto.NewPatients;
 import org.halvern.site.proto.PartWrite;
 import org.halvern.site.proto.PledgeLoad;
 import org.halvern.site.proto.PurgePatients;
+import org.halvern.site.proto.RefusalStep;
+import org.halvern.site.proto.RequestAt;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Write;
@@ -97,10 +99,15 @@ final class RandomLog {
 
   private Command.Builder rare() {
     Command.Builder command = Command.newBuilder();
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(7)) {
       case 0 -> command.setFiller(ByteString.EMPTY);
       case 1 -> command.setEnrolment(Enrolment.newBuilder().setLedgerId(1).build().toByteString());
       case 2 -> command.setScrubbedThrough(position());
+      case 3 -> command.setRefusals(RefusalStep.newBuilder().setEndsPeriod(random.nextInt(3)));
+      case 4 ->
+          command.setRefusals(
+              RefusalStep.newBuilder()
+                  .setLoad(RequestAt.newBuilder().setRequest(request()).setAt(position())));
       default -> command.setExpireBefore(Math.max(0, position() - random.nextInt(30)));
     };
   }
@@ -116,9 +123,15 @@ final class RandomLog {
     }
     return Write.newBuilder()
         .setNonce(++serial)
+        .setRequest(request())
         .setOwnIds(oneIn(4))
         .setEvents(ByteString.copyFrom(EventStream.encode(events)))
         .build();
+  }
+
+  /** Now and then a copy of an earlier one. */
+  private long request() {
+    return 1 + random.nextInt(300);
   }
 
   private PartWrite.Builder part() {
@@ -179,6 +192,7 @@ final class RandomLog {
   private SourceChange.Builder change(String source) {
     return SourceChange.newBuilder()
         .setId(++serial)
+        .setRequest(request())
         .setSource(source)
         .setGeneration(contents().sources().get(source).getGeneration())
         .setComparedAt(position())

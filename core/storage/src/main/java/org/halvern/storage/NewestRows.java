@@ -237,6 +237,16 @@ public final class NewestRows implements AutoCloseable {
     bySource.values().forEach(some -> some.forEach((source, rows) -> pass(source, rows, action)));
   }
 
+  /** Passes on the ids of the stored rows. */
+  public void forEachStoredId(SourceRows of, Consumer<String> action) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      of.in(layer, patients, row -> standing.isStored(source, row))
+          .forEach((int row) -> action.accept(source.id(row)));
+    }
+  }
+
   /** Passes on the ids of some patients' events, stored or waiting. */
   public void forEachIdOf(RoaringBitmap somePatients, Consumer<String> action) {
     var standing = new StandingRows(pin.state);
@@ -290,7 +300,8 @@ public final class NewestRows implements AutoCloseable {
   }
 
   /**
-   * Passes on the rows past revision 1 that have a wanted id.
+   * Passes on the rows past revision 1 that have a wanted id. An {@link IdKind} spares it a look at
+   * the others.
    *
    * @param waiting is given the ids of those that are part of a correction which still waits
    */
@@ -299,14 +310,15 @@ public final class NewestRows implements AutoCloseable {
     var standing = new StandingRows(pin.state);
     for (Layer layer : pin.state.layers()) {
       RowSource source = layer.source();
-      int rows = source.hasCorrections(layer.rows()) ? layer.rows() : 0;
-      for (int row = 0; row < rows; row++) {
-        String id = source.revision(row) > 1 && standing.stands(source, row) ? source.id(row) : "";
+      RoaringBitmap rows = source.corrections(layer.rows(), wanted);
+      IntFunction<Event> events = source.events(rows.getCardinality(), patients);
+      for (int row : rows) {
+        String id = standing.stands(source, row) ? source.id(row) : "";
         if (id.isEmpty() || !wanted.test(id)) {
           continue;
         }
         if (standing.isStored(source, row)) {
-          stored.accept(new Row(source.event(row, id, patients), source, row));
+          stored.accept(new Row(events.apply(row), source, row));
         } else {
           waiting.accept(id);
         }

@@ -20,6 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param tags if there are any, a row has one of these keys. That is found without decoding it
  * @param variants null for all such rows
  * @param areRetractions whether only those count, which are found without a look at other rows
+ * @param ids null for all such rows. It costs less than a test of the whole row
  * @param test null for all such rows; otherwise a pure function that any thread may call
  */
 @Decided
@@ -28,11 +29,12 @@ public record SourceRows(
     Set<String> tags,
     @Nullable Predicate<Details> variants,
     boolean areRetractions,
+    @Nullable Predicate<String> ids,
     @Nullable Predicate<Event> test) {
   public static final SourceRows ALL = ofSources(_ -> true);
 
   public static SourceRows ofSources(Predicate<String> sources) {
-    return new SourceRows(sources, Set.of(), null, false, null);
+    return new SourceRows(sources, Set.of(), null, false, null, null);
   }
 
   public static SourceRows named(String source) {
@@ -47,23 +49,28 @@ public record SourceRows(
   /** Those of them whose {@link Details#variant} passes a test too. */
   public SourceRows where(Predicate<Details> more) {
     return new SourceRows(
-        sources, tags, variants == null ? more : variants.and(more), areRetractions, test);
+        sources, tags, variants == null ? more : variants.and(more), areRetractions, ids, test);
   }
 
   /** Those that pass a test, for which their ids are read from the disk. */
   public SourceRows passing(Predicate<Event> more) {
     return new SourceRows(
-        sources, tags, variants, areRetractions, test == null ? more : test.and(more));
+        sources, tags, variants, areRetractions, ids, test == null ? more : test.and(more));
+  }
+
+  public SourceRows withId(Predicate<String> more) {
+    return new SourceRows(
+        sources, tags, variants, areRetractions, ids == null ? more : ids.and(more), test);
   }
 
   /** Those that have a tag with one of these keys. */
   public SourceRows tagged(String... keys) {
     Preconditions.checkState(tags.isEmpty(), "the rows are chosen by their tags already");
-    return new SourceRows(sources, Set.of(keys), variants, areRetractions, test);
+    return new SourceRows(sources, Set.of(keys), variants, areRetractions, ids, test);
   }
 
   public SourceRows retractions() {
-    return new SourceRows(sources, tags, variants, true, test);
+    return new SourceRows(sources, tags, variants, true, ids, test);
   }
 
   /** Whether a row with this variant is among them, as far as that tells. */
@@ -92,7 +99,10 @@ public record SourceRows(
   boolean forEachIn(Layer layer, PatientTable patients, IntPredicate wanted, IntPredicate action) {
     RowSource source = layer.source();
     IntPredicate tested =
-        row -> (test != null && !test.test(source.event(row, patients))) || action.test(row);
+        row ->
+            (ids != null && !ids.test(source.id(row)))
+                || (test != null && !test.test(source.event(row, patients)))
+                || action.test(row);
     return source.sources().stream().noneMatch(sources)
         || source.forEachOf(this, layer.rows(), wanted, tested);
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.halvern.formats.EventFields;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -85,6 +86,12 @@ public record Hold(String id, long revision, boolean hasEnded) implements Contro
 
   public static boolean mayBeOne(Details details) {
     return details.tags().containsKey(TAG);
+  }
+
+  /** False only if the row with this id holds no event whose id passes the test. */
+  public static boolean mayHold(String rowId, Predicate<String> ids) {
+    int end = rowId.length() - SEPARATOR.length() - DIGEST_CHARS;
+    return end <= 0 || ids.test(rowId.substring(0, end));
   }
 
   static Optional<ControlRow> decode(Event row) {

@@ -6,18 +6,22 @@ import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Texts;
+import org.halvern.storage.IdKind;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.SourceRows;
+import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.PackedColumn;
@@ -115,6 +119,7 @@ public final class Segment extends RowSource {
   public final Supplier<long[]> unkilledEntries = Suppliers.memoize(this::findUnkilledEntries);
 
   private final PatchedColumn revisions;
+  private final Map<IdKind, RoaringBitmap> correctionsByKind = new ConcurrentHashMap<>();
   private final long oldestBirth;
   private final long newestBirth;
   private final ReferenceCount users = new ReferenceCount();
@@ -287,6 +292,28 @@ public final class Segment extends RowSource {
   public boolean hasCorrections(int firstRows) {
     return IntStream.range(0, Math.ceilDiv(firstRows, PackedColumn.BLOCK))
         .anyMatch(block -> revisions.lanesWhere(block, revision -> revision > 1) != 0);
+  }
+
+  @Override
+  public RoaringBitmap corrections(int firstRows, Predicate<String> wanted) {
+    return wanted instanceof IdKind kind
+        ? correctionsByKind.computeIfAbsent(kind, _ -> correctionsWhere(row -> kind.test(id(row))))
+        : correctionsWhere(_ -> true);
+  }
+
+  private RoaringBitmap correctionsWhere(IntPredicate wanted) {
+    var found = new RoaringBitmap();
+    for (int block = 0; block < Math.ceilDiv(rows, PackedColumn.BLOCK); block++) {
+      long lanes = revisions.lanesWhere(block, revision -> revision > 1);
+      for (lanes &= Bitsets.within(block, 0, rows); lanes != 0; lanes &= lanes - 1) {
+        int row = block * PackedColumn.BLOCK + Long.numberOfTrailingZeros(lanes);
+        if (wanted.test(row)) {
+          found.add(row);
+        }
+      }
+    }
+    found.runOptimize();
+    return found;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -40,6 +41,13 @@ public abstract class RowSource {
     return IntStream.range(0, rows).anyMatch(row -> revision(row) > 1);
   }
 
+  /** Those of the first so many rows that are past revision 1, and may have a wanted id. */
+  public RoaringBitmap corrections(int rows, Predicate<String> wanted) {
+    var found = new RoaringBitmap();
+    IntStream.range(0, rows).filter(row -> revision(row) > 1).forEach(found::add);
+    return found;
+  }
+
   public abstract long born(int row);
 
   public abstract Content content(int row);
@@ -67,7 +75,7 @@ public abstract class RowSource {
   public abstract RoaringBitmap retractions(int count);
 
   /**
-   * Passes on the wanted rows, live or not, that are among these but for their {@link
+   * Passes on the wanted rows, live or not, that are among these but for their ids and {@link
    * SourceRows#test}. It goes on until the action returns false, and says whether it never did.
    *
    * @param count the {@link Layer#rows}

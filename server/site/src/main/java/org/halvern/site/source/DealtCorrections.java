@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.model.Event;
@@ -50,7 +49,7 @@ record DealtCorrections(
     List<Line> lines = new ArrayList<>();
     try (NewestRows.Finder finder = stored.new Finder()) {
       stored.scanCorrections(
-          CorrectedIds::mayBeOfDataSet,
+          StoredCorrections.OF_DATA_SETS,
           row -> lineOf(row.event(), finder).ifPresent(lines::add),
           _ -> {});
     }

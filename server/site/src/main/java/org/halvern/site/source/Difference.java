@@ -32,6 +32,7 @@ import org.halvern.model.Event;
 import org.halvern.model.HeapShare;
 import org.halvern.site.proto.LostIds;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.IdSieve;
 import org.halvern.site.state.UnloadedRows;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
@@ -155,7 +156,9 @@ public final class Difference implements Closeable {
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {
         shared.corrections().requireNoOldOneGoes(stored, row -> goes(row, shared));
-        handOver.make(stored, row -> goes(row, shared), this::add);
+        if (removes || !request.order().insteadOf().isEmpty()) {
+          handOver.make(stored, row -> goes(row, shared), idsThatGo(stored), this::add);
+        }
       }
       shared.corrections().forEachNewRow(stored, this::add);
       revisesCorrections = shared.corrections().revisesAny();
@@ -454,6 +457,18 @@ public final class Difference implements Closeable {
     return !shared.retold().contains(row)
         && (Objects.requireNonNull(gone).contains(row)
             || (!emptied.isEmpty() && emptied.equals(row.event().details().source())));
+  }
+
+  private IdSieve idsThatGo(NewestRows stored) {
+    String emptied = request.order().insteadOf();
+    return new IdSieve(
+        ids -> {
+          Objects.requireNonNull(gone)
+              .forEachNotIn(stored.new Marks(), row -> ids.accept(row.event().id()));
+          if (!emptied.isEmpty()) {
+            stored.forEachStoredId(SourceRows.named(emptied), ids);
+          }
+        });
   }
 
   /** A row of the first release leaves a trace, by which a correction under its id is refused. */

@@ -17,6 +17,7 @@ import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.IdSieve;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.SourceRows;
@@ -31,16 +32,26 @@ public final class HandOver {
   private final Set<String> holders = new TreeSet<>();
   private long rows;
 
+  /** For the unloading of these sources. */
+  public void make(NewestRows stored, List<String> emptied, Consumer<Event> add) {
+    make(
+        stored,
+        row -> emptied.contains(row.event().details().source()),
+        new IdSieve(ids -> stored.forEachStoredId(SourceRows.ofSources(emptied::contains), ids)),
+        add);
+  }
+
   /**
    * @param goes which stored rows the change removes, holders' rows among them
+   * @param ids has at least those of these rows
    * @param add is given each event that stays, under its new source
    */
-  public void make(NewestRows stored, Predicate<Row> goes, Consumer<Event> add) {
+  void make(NewestRows stored, Predicate<Row> goes, IdSieve ids, Consumer<Event> add) {
     NewestRows.Marks given = stored.new Marks();
     try (NewestRows.Finder finder = stored.new Finder()) {
       // Of several holders, the first by name gets it.
       stored.scanBySource(
-          SourceRows.ALL.retractions().tagged(Hold.TAG),
+          SourceRows.ALL.retractions().tagged(Hold.TAG).withId(id -> Hold.mayHold(id, ids)),
           hold ->
               heldBy(hold, finder)
                   .filter(row -> !goes.test(hold) && goes.test(row) && given.add(row))

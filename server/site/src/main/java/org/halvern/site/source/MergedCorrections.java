@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.formats.dataset.Codes;
-import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.Records;
@@ -48,7 +47,7 @@ final class MergedCorrections {
       request.order().successors().keySet().forEach(id -> records.put(Records.digest(id), id));
       try (NewestRows.Finder finder = stored.new Finder()) {
         stored.scanCorrections(
-            CorrectedIds::mayBeOfDataSet, row -> consider(row.event(), finder), _ -> {});
+            StoredCorrections.OF_DATA_SETS, row -> consider(row.event(), finder), _ -> {});
       }
     }
     named =

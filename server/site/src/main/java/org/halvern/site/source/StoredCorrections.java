@@ -27,6 +27,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.site.state.UnloadedRows;
+import org.halvern.storage.IdKind;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 
@@ -36,6 +37,8 @@ import org.halvern.storage.NewestRows.Row;
  * threads.
  */
 public final class StoredCorrections {
+  static final IdKind OF_DATA_SETS = new IdKind(CorrectedIds::mayBeOfDataSet);
+
   private final LoadRequest request;
   private final UnloadedRows unloaded;
   private final CorrectedIds keys;
@@ -106,9 +109,7 @@ public final class StoredCorrections {
   public static CorrectedIds keysIn(NewestRows stored, Consumer<String> waiting) {
     var keys = new CorrectedIds.Builder();
     stored.scanCorrections(
-        CorrectedIds::mayBeOfDataSet,
-        row -> keys.add(row.event().id()),
-        waiting.andThen(keys::add));
+        OF_DATA_SETS, row -> keys.add(row.event().id()), waiting.andThen(keys::add));
     return keys.build();
   }
 
@@ -279,7 +280,7 @@ public final class StoredCorrections {
     String emptied = request.order().insteadOf();
     if (request.isDataSet() && !isEmpty() && !emptied.isEmpty()) {
       stored.scanCorrections(
-          CorrectedIds::mayBeOfDataSet,
+          OF_DATA_SETS,
           row -> {
             Details details = row.event().details();
             if (details.source().equals(emptied)) {

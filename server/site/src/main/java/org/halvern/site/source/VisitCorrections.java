@@ -69,7 +69,7 @@ final class VisitCorrections {
   private void scan(Consumer<Event> action) {
     if (!corrections.isEmpty()) {
       stored.scanCorrections(
-          CorrectedIds::mayBeOfDataSet,
+          StoredCorrections.OF_DATA_SETS,
           row -> {
             if (!idOf(row.event()).isEmpty()) {
               action.accept(row.event());

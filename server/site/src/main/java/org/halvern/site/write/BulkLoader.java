@@ -456,8 +456,7 @@ public final class BulkLoader {
           try (BulkWriter staying = newWriter(folder);
               NewestRows stored = state.contents().store().newestRows()) {
             List<String> emptied = change.getEmptiedList();
-            handOver.make(
-                stored, row -> emptied.contains(row.event().details().source()), staying::add);
+            handOver.make(stored, emptied, staying::add);
             var ids = new UnloadedIds(stored, emptied);
             boolean keepsAll = true;
             if (name.equals(SourceNames.LEGACY)) {

@@ -23,7 +23,8 @@ public final class Model {
   static final int ACKS = 6; // By election, the length that its winner believes this node to have.
   static final int COPY = 7; // Negative once it has been rolled back.
   static final int UNCOUNTED = 8; // By election, a bit: its winner does not count this start yet.
-  static final int FIELDS = 9;
+  static final int APPLIED = 9; // The acknowledged entries that it knows to be committed.
+  static final int FIELDS = 10;
   static final int DATA = 8;
 
   // The fields of the whole.
@@ -155,7 +156,8 @@ public final class Model {
     int backers = 0;
     for (int n = 0; n < NODES; n++) {
       backers |= follows(s, n, winner) ? 1 << n : 0;
-      if (end(s, get(s, n, LOG)) <= end && follows(s, n, winner)) {
+      boolean hasMore = !holds(get(s, winner, LOG), get(s, n, APPLIED));
+      if (end(s, get(s, n, LOG)) <= end && follows(s, n, winner) && !hasMore) {
         covered |= 1 << n;
         long heard = get(s, n, FIRST_HEARD) - 1;
         boolean inTime = heard >> 8 < get(s, winner, TERM) || options.contains("logs-only");
@@ -302,6 +304,13 @@ public final class Model {
     }
     if (s[TOLD] >> 4 == get(s, leader, WON) && length(committed) > (s[TOLD] & 15)) {
       acknowledge(s, leader, s[MARK]);
+      // The later entry has told its holders of the commit.
+      for (int n = 0; n < NODES && !options.contains("by-terms") && isOwn(s, leader, s[MARK]); n++) {
+        boolean wasTold = n == leader || nibble(get(s, n, ACKS), (int) get(s, leader, WON)) > (s[TOLD] & 15);
+        if (wasTold && holds(get(s, n, LOG), s[MARK])) {
+          set(s, n, APPLIED, s[MARK]);
+        }
+      }
     }
   }
 
@@ -375,6 +384,7 @@ public final class Model {
     set(next, n, VOTE, copy >> 4 & 15);
     set(next, n, LOG, copy >> 8);
     set(next, n, FIRST_HEARD, 0);
+    set(next, n, APPLIED, 0);
     set(next, n, COPY, -1);
     step(next, n + " is rolled back");
   }

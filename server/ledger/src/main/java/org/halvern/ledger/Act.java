@@ -19,6 +19,7 @@ public record Act(
   public static final String EXPORT = "export";
   public static final String BACKUP = "backup";
   public static final String SHARED_IDS = "shared-ids";
+  public static final String LEDGER_FORGOT = "ledger-forgot";
 
   public static Act query(String who, String text, List<String> options) {
     return new Act(who, QUERY, text, options, List.of());

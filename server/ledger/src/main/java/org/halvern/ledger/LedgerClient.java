@@ -319,6 +319,11 @@ public final class LedgerClient implements AutoCloseable {
     return new TurnRoute(ledger, this::seen).take();
   }
 
+  /** For a ledger node, which should keep the result. */
+  public ForgottenEntries forgottenEntries() {
+    return new ForgottenEntries(node, ledger, audit);
+  }
+
   /** For ledger nodes alone. */
   public LedgerAdmin admin() {
     return new LedgerAdmin(ledger, audit);

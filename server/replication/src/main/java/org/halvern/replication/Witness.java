@@ -99,4 +99,10 @@ public interface Witness {
   default void excuseTooFew() throws IOException {
     throw new IOException("after a restart it needs more of its replicas");
   }
+
+  /**
+   * Says that this replica has committed a mark which its leader lacks. The replica sets its files
+   * aside only once this has returned.
+   */
+  default void noteForgotten(Mark committed) throws IOException {}
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import org.halvern.ledger.AuditRoutes;
+import org.halvern.ledger.ForgottenEntries;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SnapshotLife;
 import org.halvern.ledger.wire.LedgerMethods;
@@ -45,7 +46,9 @@ public final class LedgerNode {
     Path scratch = node.dataDir().resolve("ledger");
     LedgerMachine machine = new LedgerMachine(scratch);
     Continuity continuity = new Continuity(node);
-    SiteWitness witness = new SiteWitness(node, machine, continuity);
+    LedgerClient client = new LedgerClient(node);
+    ForgottenEntries forgotten = client.forgottenEntries();
+    SiteWitness witness = new SiteWitness(node, machine, continuity, forgotten);
     Replica replica = Replicas.create(node, machine, witness, space.withRoomForUpkeep());
     machine.onReclaimed(replica::requestCheckpoint);
     machine.onDamage(replica::reportDamage);
@@ -64,7 +67,6 @@ public final class LedgerNode {
     EntryMaker entries = new EntryMaker(replica::hasSwitched, machine::lastDay, clock::now);
     CommandQueue commands = new CommandQueue(replica::propose, entries);
     CommandQueue relayed = new CommandQueue(replica::propose, entries);
-    LedgerClient client = new LedgerClient(node);
     continuity.watch(() -> replica.status().memberId(), replica::seating, replica::isLeader);
     node.rpcServer()
         .handleBlocking(LedgerMethods.NOTE_BREAK, (_, _) -> continuity.breakForWinner());
@@ -111,6 +113,7 @@ public final class LedgerNode {
         });
     replica.start();
     reviewer.start();
+    forgotten.start();
     Timekeeper timekeeper =
         new Timekeeper(replica, machine, commands, () -> node.cluster().sites(), timing);
 
@@ -118,6 +121,7 @@ public final class LedgerNode {
       scrubber.close();
       timekeeper.close();
       reviewer.close();
+      forgotten.close();
       client.close();
       replica.close();
       machine.close();

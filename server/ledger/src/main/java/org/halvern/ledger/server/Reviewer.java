@@ -203,7 +203,7 @@ final class Reviewer implements AutoCloseable {
     if (isNews(review, doubts)) {
       LOG.warn(
           "The ledger has forgotten what other nodes remember; run \"halvern rebuild-ledger\"");
-      command.addAudit(finding("ledger-forgot", "entries before this one may be missing"));
+      command.addAudit(finding(Act.LEDGER_FORGOT, "entries before this one may be missing"));
     }
     commit(command);
     hasReviewed = true;

@@ -85,6 +85,8 @@ record TokenRoutes(
     Set<String> told = witnesses.tellRevoked(name, IssuedTokens.LEASE);
     Thread.sleep(Comparators.max(leasesEnd.left(), Revocations.LEASE.plus(LEASE_MARGIN)));
     witnesses.requireEnough(told, "the token is refused from now on");
+    // This call shows that they had their marks from a ledger which still knew of the revocation.
+    admin.protectEarlierAct();
     Json.send(request, 200, Map.of("revoked", name));
   }
 

@@ -55,7 +55,12 @@ class ElectionFloorTest {
       String self = LedgerCluster.others(cluster.leader()).getFirst();
       Continuity continuity = new Continuity(cluster.context(self));
       continuity.watch(() -> "seat", () -> Seating.NONE, () -> false);
-      SiteWitness witness = new SiteWitness(cluster.context(self), machine, continuity);
+      SiteWitness witness =
+          new SiteWitness(
+              cluster.context(self),
+              machine,
+              continuity,
+              cluster.client(GATEWAY).forgottenEntries());
 
       Predicate<Supplier<Mark>> awaitsTheSite =
           question -> {
@@ -79,6 +84,26 @@ class ElectionFloorTest {
       cluster.cut = (from, to) -> from.equals(self) && cluster.ledgers().contains(to);
       await(
           () -> IntStream.range(0, 3).allMatch(_ -> awaitsTheSite.test(witness::floorForCampaign)));
+    }
+  }
+
+  /** Only a review makes the audit trail's numbers jump past those that it may have lost. */
+  @Test
+  void aWinnerThatOnlyTheSitesBackIsReviewedThoughTheyKnowTheirFloors() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"));
+        LedgerMachine machine = new LedgerMachine(folder.resolve("scratch"))) {
+      cluster.site("a").write();
+      awaitUnbroken(cluster);
+      NodeContext winner = cluster.context(cluster.leader());
+      Continuity continuity = new Continuity(winner);
+      continuity.watch(() -> "seat", () -> seats(cluster.ledgers()), () -> false);
+      continuity.mend(continuity.openBreaks());
+      var forgotten = cluster.client(GATEWAY).forgottenEntries();
+      var witness = new SiteWitness(winner, machine, continuity, forgotten);
+
+      var _ = witness.thorough().orElseThrow().floorForElection();
+
+      assertThat(continuity.isUnbroken()).isFalse();
     }
   }
 

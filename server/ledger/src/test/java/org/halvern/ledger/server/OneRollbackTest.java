@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -54,6 +55,41 @@ class OneRollbackTest {
   @Test
   void aPinOutlastsAPowerCutAfterWhichItsLastKeeperStartsLate() throws IOException {
     String snapshot = cluster.newest().id();
+
+    String keeper =
+        forgetAtOne(
+            () -> assertThat(admin("PUT", "pins/" + snapshot, "{}").statusCode()).isEqualTo(200));
+    await(() -> LedgerCluster.others(keeper).stream().allMatch(this::hasLeaderOrKnowsItsLack));
+    cluster.restart(keeper);
+
+    assertThat(read("admin/ledger").path("pins").findValuesAsText("snapshot")).contains(snapshot);
+  }
+
+  @Test
+  void theTrailSaysThatItsLastKeeperHadMoreAndUsesNoNumberAgain() throws IOException {
+    List<String> lost = new ArrayList<>();
+    String keeper =
+        forgetAtOne(
+            () -> {
+              // The sites would witness the entry at their next call.
+              cluster.cut = (from, _) -> !LedgerCluster.LEDGERS.contains(from);
+              assertThat(admin("GET", "backup", "").statusCode()).isEqualTo(200);
+              lost.add(read("audit").path("entries").path(0).path("number").asText());
+            });
+    cluster.heal();
+    cluster.leader();
+
+    cluster.restart(keeper);
+
+    await(
+        () ->
+            cluster.serves(keeper)
+                && read("audit").findValuesAsText("act").contains("ledger-forgot"));
+    assertThat(read("audit").findValuesAsText("number")).doesNotContainAnyElementsOf(lost);
+  }
+
+  /** Only the node that this returns still has what was done, and it is stopped. */
+  private String forgetAtOne(Runnable done) throws IOException {
     String keeper = cluster.leader();
     String forgetful = LedgerCluster.others(keeper).getFirst();
     String lagging = LedgerCluster.others(keeper).getLast();
@@ -64,15 +100,12 @@ class OneRollbackTest {
     await(() -> cluster.serves(forgetful));
     cluster.stop(lagging);
 
-    assertThat(admin("PUT", "pins/" + snapshot, "{}").statusCode()).isEqualTo(200);
+    done.run();
     List.of(keeper, forgetful).forEach(cluster::stop);
     Disks.rollBack(cluster.dataDir(forgetful), disk);
     cluster.restart(forgetful);
     cluster.restart(lagging);
-    await(() -> List.of(forgetful, lagging).stream().allMatch(this::hasLeaderOrKnowsItsLack));
-    cluster.restart(keeper);
-
-    assertThat(read("admin/ledger").path("pins").findValuesAsText("snapshot")).contains(snapshot);
+    return keeper;
   }
 
   private boolean hasLeaderOrKnowsItsLack(String node) {
@@ -154,7 +187,11 @@ class OneRollbackTest {
     }
   }
 
-  private JsonNode read(String path) throws IOException {
-    return Json.MAPPER.readTree(cluster.http(cluster.leader(), "GET", "/v1/" + path, "").body());
+  private JsonNode read(String path) {
+    try {
+      return Json.MAPPER.readTree(cluster.http(cluster.leader(), "GET", "/v1/" + path, "").body());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

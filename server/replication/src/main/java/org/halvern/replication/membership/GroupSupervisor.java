@@ -274,6 +274,9 @@ final class GroupSupervisor {
     Optional<Mark> atStake = starter.atStake();
     PeerReply confirmed = confirm(leader.get(), atStake);
     if (!trusted) {
+      if (atStake.isPresent() && !confirmed.getHeld()) {
+        context.witness().noteForgotten(atStake.get());
+      }
       rebuild(
           leader.get(),
           atStake.isPresent() && confirmed.getHeld() && !context.provenance().isInDoubt());

@@ -10,11 +10,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.node.Problem;
 import org.halvern.node.ThisRelease;
+import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicaStatus;
 import org.halvern.replication.Seating;
 import org.halvern.replication.peers.Peers;
 import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.ReplicaContext;
+import org.halvern.replication.wire.Place;
 import org.halvern.replication.wire.Standing;
 
 /** What a replica says of itself, to its operator and to its peers. For any thread. */
@@ -93,12 +95,23 @@ record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obst
         starter
             .member()
             .filter(_ -> context.provenance().isProved())
-            .map(RatisMember::standing)
+            .map(this::standingOf)
             .orElseGet(
                 () -> Standing.newBuilder().setKind(kind).setNode(context.peers().self()).build());
     return standing.toBuilder()
         .setRelease(ThisRelease.NAME)
         .addAllConfigured(context.peers().group())
+        .build();
+  }
+
+  /** The other groups' witness knows of all that they acknowledge, and their logs may be long. */
+  private Standing standingOf(RatisMember member) {
+    if (!context.witness().trustsFourOfFive()) {
+      return member.standing();
+    }
+    Mark mark = member.entries().committed().mark();
+    return member.standing().toBuilder()
+        .setCommitted(Place.newBuilder().setPosition(mark.position()).setHash(mark.hash()))
         .build();
   }
 }

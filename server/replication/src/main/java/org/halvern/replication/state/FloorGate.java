@@ -165,7 +165,10 @@ public final class FloorGate {
     }
     var check =
         new RollbackCheck(
-            context.peers().group().size(), member.hasJustWon(), usual.trustsFourOfFive());
+            context.peers().group().size(),
+            member.hasJustWon(),
+            usual.trustsFourOfFive(),
+            member::hasLogged);
     Witness inFull = check.hasJustWon() ? thorough::floorForElection : thorough;
     return switch (check.find(context.peers(), member::standing, this::noteTerm)) {
       case WHOLE -> usual;

@@ -12,14 +12,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.node.Deadline;
+import org.halvern.replication.Mark;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Peers;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.wire.PeerReply;
+import org.halvern.replication.wire.Place;
 import org.halvern.replication.wire.Standing;
 import org.halvern.replication.wire.Vote;
 
@@ -31,8 +34,10 @@ import org.halvern.replication.wire.Vote;
  * @param hasJustWon whether the replica has won an election, and has yet to lead. The others then
  *     count only if they back it, since a rolled-back node may have helped a rival win as well.
  * @param fourOfFiveSuffice see {@link org.halvern.replication.Witness#trustsFourOfFive}
+ * @param hasLogged whether the replica's log holds a mark
  */
-record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
+record RollbackCheck(
+    int nodes, boolean hasJustWon, boolean fourOfFiveSuffice, Predicate<Mark> hasLogged) {
   /** What the replicas themselves show. */
   enum Finding {
     WHOLE,
@@ -92,6 +97,7 @@ record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
     others.stream()
         .filter(peer -> peer.getKind() != Standing.Kind.STARTING)
         .filter(peer -> GroupSurvey.reaches(own, peer.getLogEnd()))
+        .filter(peer -> !hasCommittedMore(peer))
         .filter(peer -> !mustBack(peer, own) || backs(peer, own))
         .forEach(covered::add);
     if (areAll(covered, own) || areMostAndUnbroken(covered, own)) {
@@ -107,6 +113,14 @@ record RollbackCheck(int nodes, boolean hasJustWon, boolean fourOfFiveSuffice) {
     return fourOfFiveSuffice && (needsFour || mayHaveRival(own, others))
         ? Finding.TOO_FEW
         : Finding.UNSURE;
+  }
+
+  /** Terms can fall after a rollback, so a log that was given up may seem to be the later one. */
+  private boolean hasCommittedMore(Standing peer) {
+    Place committed = peer.getCommitted();
+    return peer.getKind() == Standing.Kind.MEMBER
+        && peer.hasCommitted()
+        && !hasLogged.test(new Mark(committed.getPosition(), committed.getHash()));
   }
 
   /** A voter may have gone back since, and helped another to win the same term. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Member a has won term 7 among five, with the votes of b and c. */
 class RollbackCheckTest {
   private static final List<String> SEATS = List.of("a#1", "b#1", "c#1", "d#1", "e#1");
-  private static final RollbackCheck WINNER = new RollbackCheck(5, true, true);
+  private static final RollbackCheck WINNER = new RollbackCheck(5, true, true, _ -> true);
 
   @Test
   void theFourthNeedNotHaveVoted() {
@@ -83,7 +83,7 @@ class RollbackCheckTest {
 
   @Test
   void theWitnessDoesNotStandInForAVoterThatHasHelpedARivalSince() {
-    RollbackCheck ofThree = new RollbackCheck(3, true, true);
+    RollbackCheck ofThree = new RollbackCheck(3, true, true, _ -> true);
     Standing own = restarted("a").clearMembers().addAllMembers(SEATS.subList(0, 3)).build();
     Standing.Builder voter = restarted("b");
     assertThat(ofThree.find(own, List.of(voter.build()))).isEqualTo(Finding.UNSURE);

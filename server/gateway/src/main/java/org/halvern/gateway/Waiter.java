@@ -112,7 +112,7 @@ final class Waiter {
     if (hasLeft()) {
       throw new CancellationException();
     }
-    if (nextTokenCheck.passed() && !patience.passed()) {
+    if (nextTokenCheck.passed()) {
       nextTokenCheck = Deadline.after(TOKEN_PERIOD);
       try {
         checkToken(Deadline.after(TOKEN_CHECK));

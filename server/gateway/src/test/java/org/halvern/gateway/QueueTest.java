@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.halvern.gateway.FakeCluster.Reply;
 import org.halvern.gateway.flow.FlowSettings;
@@ -177,6 +178,17 @@ class QueueTest {
 
     assertThat(reply.get().status()).isEqualTo(401);
     await(() -> waiting() == 0);
+  }
+
+  @Test
+  void soDoesOneThatStatedNoWait() throws Exception {
+    fillThePlace();
+    cluster.token = "members-ada";
+    var reply = cluster.submit(Map.of("query", "\"A\"", "timeoutMs", HOUR));
+    await(() -> waiting() == 1);
+    revoked.add("members-ada");
+
+    assertThat(reply.get(20, TimeUnit.SECONDS).status()).isEqualTo(401);
   }
 
   @Test

@@ -175,6 +175,24 @@ final class TwoHoldersTest {
   }
 
   @Test
+  void anExtractIsNoSecondHolderOfWhatItDrops() throws IOException {
+    String header = "id,revision,deleted,patient,code,time";
+    for (int revision : new int[] {3, 2, 1}) {
+      Path extract = sites.file(header, "e1," + revision + ",,p1,X,2024-01-01");
+      assertThat(sites.load(extract, "--source", "lab", "--replace").succeeded().out())
+          .doesNotContain("that stay");
+      assertThat(sites.only("p1", "X").revision()).isEqualTo(revision);
+    }
+
+    Path first = sites.file(header, "e2,1,,p2,X,2024-01-01");
+    Path withRetraction = sites.file(header, "e2,1,,p2,X,2024-01-01", "e2,2,true,,,");
+    for (Path extract : List.of(first, withRetraction, withRetraction, first)) {
+      sites.load(extract, "--source", "ward", "--replace", "--yes").succeeded();
+      assertThat(ids().contains("e2")).isEqualTo(extract.equals(first));
+    }
+  }
+
+  @Test
   void aWriteThatWasRetractedHoldsNoLaterExtractsEvent() throws IOException {
     sites.load(file(1), "--source", "ehr", "--replace").succeeded();
     sites.write("a", event(1));

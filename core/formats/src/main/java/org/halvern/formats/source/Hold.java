@@ -22,30 +22,30 @@ public record Hold(String id, long revision, boolean hasEnded) implements Contro
   private static final int DIGEST_CHARS = 16;
 
   /**
-   * Empty unless the sent event repeats the stored one, and its sender is a further holder. A data
-   * set's event has none, so that refreshing and erasing the data set still reach it.
+   * Empty unless the sent event repeats the stored one, and its sender is a further holder.
    *
-   * @param isOfDataSet whether a data set sends it, and so finds a copy from a file of its export
+   * @param takesNone which stored events gain no holder. A data set's gain none, so that refreshing
+   *     and erasing the data set still reach them
    */
-  public static Optional<Event> of(Event sent, Event stored, boolean isOfDataSet) {
+  public static Optional<Event> of(Event sent, Event stored, Predicate<Event> takesNone) {
     boolean repeats =
         sent.revision() == stored.revision()
             || (sent.revision() < stored.revision() && !sent.deleted() && isOfExtract(stored));
     return repeats
             && !stored.details().source().isEmpty()
             && areOfTwo(sent, stored)
-            && (isOfDataSet || !Original.isDue(stored))
+            && !takesNone.test(stored)
             && !(stored.deleted() && stored.details().tags().containsKey(Declared.TABLE_TAG))
         ? Optional.of(of(sent))
         : Optional.empty();
   }
 
   /** For the stored event's holder, if another source's extract takes its place. */
-  public static Optional<Event> ofRevised(Event stored, Event revision) {
+  public static Optional<Event> ofRevised(Event stored, Event revision, Predicate<Event> takesNone) {
     return isOfExtract(revision)
             && areOfTwo(revision, stored)
             && !stored.deleted()
-            && !Original.isDue(stored)
+            && !takesNone.test(stored)
         ? Optional.of(of(stored))
         : Optional.empty();
   }

@@ -16,6 +16,7 @@ import org.halvern.formats.source.SupersededId;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.site.state.FileSources;
 import org.halvern.site.state.FormerValues;
 import org.halvern.site.state.RowFields;
 import org.halvern.site.state.UnloadedRows;
@@ -158,7 +159,7 @@ final class BatchComparison {
     Event sent = request.name().isEmpty() ? written : asStored(written, written.id());
     findings.events++;
     shared.judge.noteInFile(sent.id());
-    if (!returnsToItsExtract(sent)) {
+    if (!returnsToItsExtract(sent) && !request.files().letsReturn(sent, request.hasOwnIds(), finder)) {
       SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
     }
     if (!request.replaces()) {
@@ -185,7 +186,8 @@ final class BatchComparison {
   private boolean returnsToItsExtract(Event sent) {
     return request.replaces()
         && sent.revision() > 1
-        && StoredIds.isOfFirstRelease(sent.id())
+        && (StoredIds.isOfFirstRelease(sent.id()) || FileSources.isOfFiles(request.source()))
+        && SupersededId.mayNameOne(sent)
         && finder.find(SupersededId.rowIdOf(sent.id())).filter(this::isOwn).isPresent();
   }
 
@@ -324,7 +326,7 @@ final class BatchComparison {
     if (event.revision() > stored.revision()) {
       add(asCorrection(event));
       if (request.replaces()) {
-        Hold.ofRevised(stored, event)
+        Hold.ofRevised(stored, event, request.files()::isOfDataSet)
             .ifPresent(
                 hold -> {
                   relyOn(stored);
@@ -349,7 +351,7 @@ final class BatchComparison {
           Refusal.Kind.CONFLICT, new BatchOutcome.Conflict(event.id(), event.revision()).message());
     }
     relyOn(stored);
-    Hold.of(asCorrection(event), stored, request.isDataSet()).ifPresent(hold -> hold(hold, stored));
+    Hold.of(asCorrection(event), stored, row -> !request.isDataSet() && request.files().isOfDataSet(row)).ifPresent(hold -> hold(hold, stored));
   }
 
   /** An extract's next revision would give new life to what was written, and retracted, by id. */

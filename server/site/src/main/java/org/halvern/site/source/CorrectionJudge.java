@@ -519,7 +519,7 @@ final class CorrectionJudge {
     return isOfResources()
         && corrections.wasMet(row.id())
         && request.holdsRows()
-        && request.order().insteadOf().isEmpty()
+        && !request.replacesLegacy()
         && !request.replacesEarlierRelease()
         && !row.table().equals("Patient")
         && !Suspects.isCodeOfStay(row.code());

@@ -157,7 +157,7 @@ public final class Difference implements Closeable {
       if (request.removesRows()) {
         shared.corrections().requireNoOldOneGoes(stored, row -> goes(row, shared));
         if (removes || !request.order().insteadOf().isEmpty()) {
-          handOver.make(stored, row -> goes(row, shared), idsThatGo(stored), this::add);
+          handOver.make(stored, row -> goes(row, shared), this::mayTakeOver, idsThatGo(stored), this::add);
         }
       }
       shared.corrections().forEachNewRow(stored, this::add);
@@ -457,6 +457,11 @@ public final class Difference implements Closeable {
     return !shared.retold().contains(row)
         && (Objects.requireNonNull(gone).contains(row)
             || (!emptied.isEmpty() && emptied.equals(row.event().details().source())));
+  }
+
+  /** An extract leaves its source exactly its own rows, whatever that source holds elsewhere. */
+  private boolean mayTakeOver(String holder) {
+    return request.isDataSet() || !request.replaces() || !holder.equals(request.name());
   }
 
   private IdSieve idsThatGo(NewestRows stored) {

@@ -37,16 +37,18 @@ public final class HandOver {
     make(
         stored,
         row -> emptied.contains(row.event().details().source()),
+        _ -> true,
         new IdSieve(ids -> stored.forEachStoredId(SourceRows.ofSources(emptied::contains), ids)),
         add);
   }
 
   /**
    * @param goes which stored rows the change removes, holders' rows among them
+   * @param mayTake which sources may be given a row
    * @param ids has at least those of these rows
    * @param add is given each event that stays, under its new source
    */
-  void make(NewestRows stored, Predicate<Row> goes, IdSieve ids, Consumer<Event> add) {
+  void make(NewestRows stored, Predicate<Row> goes, Predicate<String> mayTake, IdSieve ids, Consumer<Event> add) {
     NewestRows.Marks given = stored.new Marks();
     try (NewestRows.Finder finder = stored.new Finder()) {
       // Of several holders, the first by name gets it.
@@ -54,6 +56,7 @@ public final class HandOver {
           SourceRows.ALL.retractions().tagged(Hold.TAG).withId(id -> Hold.mayHold(id, ids)),
           hold ->
               heldBy(hold, finder)
+                  .filter(_ -> mayTake.test(hold.event().details().source()))
                   .filter(row -> !goes.test(hold) && goes.test(row) && given.add(row))
                   .map(row -> give(row.event(), hold.event().details().source()))
                   .ifPresent(add));

@@ -21,6 +21,7 @@ import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.FileSources;
 import org.halvern.site.state.SiteNotes;
 import org.halvern.site.state.Sources;
 import org.halvern.site.state.UnloadedRows;
@@ -38,6 +39,7 @@ public final class LoadRequest {
   private final String name;
   private final Map<String, Source> sources;
   private final Map<String, Source> allSources;
+  private final FileSources files;
   private final SiteNotes notes;
   private final Withdrawals withdrawals;
   private final LoadOrder order;
@@ -65,6 +67,7 @@ public final class LoadRequest {
     // Events that only add follow no source, but may correct one that was unloaded.
     this.sources = name.isEmpty() ? Map.of() : sources;
     allSources = sources;
+    files = FileSources.among(any -> sources.getOrDefault(any, Source.getDefaultInstance()));
     this.hasOwnIds = hasOwnIds;
     this.notes = notes;
     this.withdrawals = withdrawals;
@@ -142,6 +145,10 @@ public final class LoadRequest {
 
   UnloadedRows unloadedIn(NewestRows stored) {
     return new UnloadedRows(allSources, stored::hasAllRemovedAt);
+  }
+
+  FileSources files() {
+    return files;
   }
 
   boolean hasOwnIds() {
@@ -281,7 +288,7 @@ public final class LoadRequest {
 
   /** Whether an earlier release gave the events that the load replaces. */
   boolean replacesEarlierRelease() {
-    return predecessors().anyMatch(Sources::hasUnkeptRows);
+    return predecessors().anyMatch(old -> Sources.hasUnkeptRows(old) && !FileSources.isOfFiles(old));
   }
 
   private Stream<Source> predecessors() {

@@ -101,6 +101,11 @@ final class StoredResources {
         return Optional.of(ids.storedAs(used.id));
       }
     }
+    for (Used used : usedBy(ids.resource())) {
+      if (used.row != null && claimCopy(used.row, sent)) {
+        return Optional.of(ids.storedAs(used.id));
+      }
+    }
     if (namesakes.isEmpty()) {
       return Optional.of(placeAnew(ids));
     }
@@ -173,6 +178,15 @@ final class StoredResources {
 
   private boolean claimUnchanged(Row row, Event sent) {
     return request.owns(row.event()) && isUnchanged(row.event(), sent) && shared.claimed().add(row);
+  }
+
+  /** A file of an export has brought the event first, so the load becomes its second holder. */
+  private boolean claimCopy(Row row, Event sent) {
+    Event copy = row.event();
+    return !batch.isOwn(row)
+        && Original.isDue(copy)
+        && batch.asStored(sent, copy.id()).sameContent(copy)
+        && shared.claimed().add(row);
   }
 
   private List<Used> namesakesOf(Event sent, Ids ids) {

@@ -68,6 +68,10 @@ record ForgottenIds(boolean ofDataSets, boolean ofFiles) {
   boolean mayInclude(String id) {
     return (StoredIds.isOfFirstRelease(id) ? ofFiles : ofDataSets)
         && CorrectedIds.mayBeOfDataSet(id)
-        && DIGITS.countIn(id) < DIGITS_OF_A_SERIAL_NUMBER;
+        && !isSerialNumber(id);
+  }
+
+  static boolean isSerialNumber(String id) {
+    return DIGITS.countIn(id) >= DIGITS_OF_A_SERIAL_NUMBER;
   }
 }

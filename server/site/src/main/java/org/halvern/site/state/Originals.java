@@ -51,6 +51,7 @@ record Originals(
       EventStore store,
       Supplier<UnloadedRows> unloaded,
       AmbiguousWrites ambiguous,
+      FileSources files,
       int format,
       boolean areOwnIds) {
     // By their places, since a heavy batch fits in the heap only while its events are packed.
@@ -85,7 +86,7 @@ record Originals(
                       row -> found.note(write.get(place), row.event(), finder, format),
                       () ->
                           found.noteUnknown(
-                              write.get(place), finder, unloaded, ambiguous, format, areOwnIds)));
+                              write.get(place), finder, unloaded, ambiguous, files, format, areOwnIds)));
     }
     return found;
   }
@@ -95,9 +96,11 @@ record Originals(
       NewestRows.Finder finder,
       Supplier<UnloadedRows> unloaded,
       AmbiguousWrites ambiguous,
+      FileSources files,
       int format,
       boolean areOwnIds) {
     SupersededId.objectionTo(sent, id -> !finder.findWithWaiting(id).isEmpty())
+        .filter(_ -> !files.letsReturn(sent, areOwnIds, finder))
         .ifPresent(objections::add);
     if (format > Commands.FIFTH_FORMAT && SupersededId.mayNameOne(sent)) {
       Function<UnloadedRows, Optional<String>> objectionBy =

@@ -32,7 +32,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
    *
    * @param waits whether it is a part of a correction, whose new events a source may yet bring
    */
-  static RepeatedEvents in(List<Event> write, EventStore store, boolean waits) {
+  static RepeatedEvents in(List<Event> write, EventStore store, FileSources files, boolean waits) {
     var found = new RepeatedEvents(new ArrayList<>(), new TreeSet<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
@@ -42,7 +42,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
         Optional<Event> hold =
             first == null || isNew
                 ? Optional.of(sent).filter(_ -> waits && !sent.deleted()).map(Hold::of)
-                : Hold.of(sent, first, /* isOfDataSet= */ false);
+                : Hold.of(sent, first, files::isOfDataSet);
         if (hold.isPresent() && isLacking(hold.get(), finder)) {
           found.holds.add(hold.get());
           if (first != null && !isNew) {
@@ -68,6 +68,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
       Optional<SortedSet<String>> lateIds,
       SourceChange change,
       NewestRows.Finder before,
+      FileSources files,
       EventStore store) {
     var found = new RepeatedEvents(new ArrayList<>(), new TreeSet<>());
     try (NewestRows stored = store.newestRows();
@@ -78,7 +79,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
                 .find(sent.id())
                 .map(Row::event)
                 .filter(first -> first.revision() < sent.revision() && !goes(first, change))
-                .flatMap(first -> Hold.ofRevised(first, sent))
+                .flatMap(first -> Hold.ofRevised(first, sent, files::isOfDataSet))
                 .filter(hold -> isLacking(hold, now))
                 .ifPresent(
                     hold -> {

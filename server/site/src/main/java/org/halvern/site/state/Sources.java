@@ -65,6 +65,11 @@ public final class Sources {
     return sources.getOrDefault(name, Source.getDefaultInstance());
   }
 
+  /** As an entry of that format knows them. */
+  FileSources ofFiles(int format) {
+    return format > Commands.SEVENTH_FORMAT ? FileSources.among(this::get) : FileSources.UNKNOWN;
+  }
+
   public KeptMerges merges() {
     return merges;
   }

@@ -441,7 +441,7 @@ public final class StagedLoads {
               : withRowsThatMustBeNew(load, test -> store.adopt(stamp, bulk, test));
       if (holdsRevised && outcome.orElse(null) instanceof BatchOutcome.Applied) {
         sources.noteHeld(
-            stamp, RepeatedEvents.holdRevised(stamp, bulk, lateIds, change, finder, store));
+            stamp, RepeatedEvents.holdRevised(stamp, bulk, lateIds, change, finder, sources.ofFiles(format), store));
       }
       return outcome;
     }
@@ -457,6 +457,7 @@ public final class StagedLoads {
     if (!change.getHoldsRepeats()) {
       return askStore.apply(_ -> false);
     }
+    FileSources files = sources.ofFiles(format);
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       return askStore.apply(
@@ -464,7 +465,7 @@ public final class StagedLoads {
               (change.getRevisesCorrections() && sent.revision() > 1 && !sent.deleted())
                   || finder
                       .find(sent.id())
-                      .flatMap(first -> Hold.of(sent, first.event(), Original.isDue(sent)))
+                      .flatMap(first -> Hold.of(sent, first.event(), row -> !Original.isDue(sent) && files.isOfDataSet(row)))
                       .isPresent());
     }
   }

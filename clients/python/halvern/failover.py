@@ -7,7 +7,7 @@ import ssl
 import time
 import uuid
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, as_completed, wait
 from contextlib import ExitStack, closing, suppress
 from email.message import Message
@@ -26,6 +26,8 @@ _READY_SECONDS = 1
 _PROGRESS_SECONDS = 2
 _SLACK_SECONDS = 10
 _PIECE_BYTES = 1 << 20
+_SENT_PIECE_BYTES = 1 << 14
+_SECONDS_PER_MEBIBYTE = 5
 
 
 class Failover:
@@ -97,6 +99,8 @@ class Failover:
         if self._hospital_token is not None:
             message.add_unredirected_header("Halvern-Hospital-Token", self._hospital_token)
         patience = (request or {}).get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
+        # The end of a large body may still wait in buffers, and a node works longer on it.
+        patience += _SECONDS_PER_MEBIBYTE * len(body or b"") / (1 << 20)
         try:
             with closing(_Call(message, load_wait + patience, self._tls())) as call:
                 heard, watch = 0, _Watch(url, key, self._tls, patience, self._on_progress)
@@ -187,7 +191,16 @@ class _Call(HTTPSHandler, HTTPHandler):
                 with suppress(OSError):
                     socket.socket.shutdown(link, socket.SHUT_RDWR)
 
+    def _pieces(self, body: bytes) -> Iterator[bytes]:
+        """A socket's time-out bounds each send as a whole, however steadily it goes."""
+        for start in range(0, len(body), _SENT_PIECE_BYTES):
+            yield body[start : start + _SENT_PIECE_BYTES]
+            self.arrivals += 1
+
     def _run(self, request: Request, patience: float) -> None:
+        if isinstance(body := request.data, bytes) and len(body) > _SENT_PIECE_BYTES:
+            request.data = self._pieces(body)
+            request.add_unredirected_header("Content-Length", str(len(body)))
         try:
             try:
                 response = build_opener(self).open(request, timeout=patience)

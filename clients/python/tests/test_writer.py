@@ -6,7 +6,9 @@ import json
 import linecache
 import os
 import pickle
+import socket
 import sys
+import time
 import unittest
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -157,6 +159,27 @@ class Rules(unittest.TestCase):
                 feed.add(event("a"))
         shown = {headers["Halvern-Site"]: headers["Halvern-Hospital-Token"] for headers, _ in requests}
         self.assertEqual(shown, {"north": "north:secret", "no": None})
+
+    def test_an_upload_that_goes_on_is_not_given_up(self):
+        """The whole upload takes longer than the writer waits for any one step."""
+        sendall = socket.socket.sendall
+
+        def slowly(link, data):
+            seconds = len(data) / 1_000_000
+            if seconds > (link.gettimeout() or NEVER):
+                raise TimeoutError
+            time.sleep(seconds)
+            sendall(link, data)
+
+        url, requests = self.replica()
+        self.enterContext(mock.patch.object(socket.socket, "sendall", slowly))
+        self.enterContext(mock.patch("halvern.writer._WRITE_SECONDS", 1.5))
+        self.enterContext(mock.patch("halvern.failover._SLACK_SECONDS", 0))
+        self.enterContext(mock.patch("halvern.failover._SECONDS_PER_MEBIBYTE", 0.2, create=True))
+        large = event("a", note="x" * 3_000_000)
+        with halvern.GatheringWriter("a", url, "token", retry_time=0) as feed:
+            feed.add(large)
+        self.assertEqual([body for _, body in requests], [{"events": [large]}])
 
     def replica(self, refusals=0):
         """Gives its address, and a list of the headers and bodies that it gets."""

@@ -41,7 +41,8 @@ public record Hold(String id, long revision, boolean hasEnded) implements Contro
   }
 
   /** For the stored event's holder, if another source's extract takes its place. */
-  public static Optional<Event> ofRevised(Event stored, Event revision, Predicate<Event> takesNone) {
+  public static Optional<Event> ofRevised(
+      Event stored, Event revision, Predicate<Event> takesNone) {
     return isOfExtract(revision)
             && areOfTwo(revision, stored)
             && !stored.deleted()

@@ -159,7 +159,8 @@ final class BatchComparison {
     Event sent = request.name().isEmpty() ? written : asStored(written, written.id());
     findings.events++;
     shared.judge.noteInFile(sent.id());
-    if (!returnsToItsExtract(sent) && !request.files().letsReturn(sent, request.hasOwnIds(), finder)) {
+    if (!returnsToItsExtract(sent)
+        && !request.files().letsReturn(sent, request.hasOwnIds(), finder)) {
       SupersededId.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
     }
     if (!request.replaces()) {
@@ -351,7 +352,11 @@ final class BatchComparison {
           Refusal.Kind.CONFLICT, new BatchOutcome.Conflict(event.id(), event.revision()).message());
     }
     relyOn(stored);
-    Hold.of(asCorrection(event), stored, row -> !request.isDataSet() && request.files().isOfDataSet(row)).ifPresent(hold -> hold(hold, stored));
+    Hold.of(
+            asCorrection(event),
+            stored,
+            row -> !request.isDataSet() && request.files().isOfDataSet(row))
+        .ifPresent(hold -> hold(hold, stored));
   }
 
   /** An extract's next revision would give new life to what was written, and retracted, by id. */

@@ -157,7 +157,8 @@ public final class Difference implements Closeable {
       if (request.removesRows()) {
         shared.corrections().requireNoOldOneGoes(stored, row -> goes(row, shared));
         if (removes || !request.order().insteadOf().isEmpty()) {
-          handOver.make(stored, row -> goes(row, shared), this::mayTakeOver, idsThatGo(stored), this::add);
+          handOver.make(
+              stored, row -> goes(row, shared), this::mayTakeOver, idsThatGo(stored), this::add);
         }
       }
       shared.corrections().forEachNewRow(stored, this::add);

@@ -48,7 +48,12 @@ public final class HandOver {
    * @param ids has at least those of these rows
    * @param add is given each event that stays, under its new source
    */
-  void make(NewestRows stored, Predicate<Row> goes, Predicate<String> mayTake, IdSieve ids, Consumer<Event> add) {
+  void make(
+      NewestRows stored,
+      Predicate<Row> goes,
+      Predicate<String> mayTake,
+      IdSieve ids,
+      Consumer<Event> add) {
     NewestRows.Marks given = stored.new Marks();
     try (NewestRows.Finder finder = stored.new Finder()) {
       // Of several holders, the first by name gets it.

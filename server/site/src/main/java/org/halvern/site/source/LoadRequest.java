@@ -288,7 +288,8 @@ public final class LoadRequest {
 
   /** Whether an earlier release gave the events that the load replaces. */
   boolean replacesEarlierRelease() {
-    return predecessors().anyMatch(old -> Sources.hasUnkeptRows(old) && !FileSources.isOfFiles(old));
+    return predecessors()
+        .anyMatch(old -> Sources.hasUnkeptRows(old) && !FileSources.isOfFiles(old));
   }
 
   private Stream<Source> predecessors() {

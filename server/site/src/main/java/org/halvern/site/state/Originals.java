@@ -86,7 +86,13 @@ record Originals(
                       row -> found.note(write.get(place), row.event(), finder, format),
                       () ->
                           found.noteUnknown(
-                              write.get(place), finder, unloaded, ambiguous, files, format, areOwnIds)));
+                              write.get(place),
+                              finder,
+                              unloaded,
+                              ambiguous,
+                              files,
+                              format,
+                              areOwnIds)));
     }
     return found;
   }

@@ -441,7 +441,9 @@ public final class StagedLoads {
               : withRowsThatMustBeNew(load, test -> store.adopt(stamp, bulk, test));
       if (holdsRevised && outcome.orElse(null) instanceof BatchOutcome.Applied) {
         sources.noteHeld(
-            stamp, RepeatedEvents.holdRevised(stamp, bulk, lateIds, change, finder, sources.ofFiles(format), store));
+            stamp,
+            RepeatedEvents.holdRevised(
+                stamp, bulk, lateIds, change, finder, sources.ofFiles(format), store));
       }
       return outcome;
     }
@@ -465,7 +467,12 @@ public final class StagedLoads {
               (change.getRevisesCorrections() && sent.revision() > 1 && !sent.deleted())
                   || finder
                       .find(sent.id())
-                      .flatMap(first -> Hold.of(sent, first.event(), row -> !Original.isDue(sent) && files.isOfDataSet(row)))
+                      .flatMap(
+                          first ->
+                              Hold.of(
+                                  sent,
+                                  first.event(),
+                                  row -> !Original.isDue(sent) && files.isOfDataSet(row)))
                       .isPresent());
     }
   }

@@ -77,7 +77,8 @@ final class WriteApplier {
     if (format > Commands.SECOND_FORMAT
         && verdict.hasStored()
         && verdict.getStored() < events.size()) {
-      RepeatedEvents repeated = RepeatedEvents.in(events, store, sources.ofFiles(format), /* waits= */ false);
+      RepeatedEvents repeated =
+          RepeatedEvents.in(events, store, sources.ofFiles(format), /* waits= */ false);
       if (!repeated.holds().isEmpty()) {
         var _ = store.apply(stamp, repeated.holds());
         sources.noteHeld(stamp, repeated.sources());
@@ -118,7 +119,8 @@ final class WriteApplier {
 
   /** A part's holders' rows wait with it. */
   private void addHolds(long stamp, int format, List<Event> part) {
-    RepeatedEvents repeated = RepeatedEvents.in(part, store, sources.ofFiles(format), /* waits= */ true);
+    RepeatedEvents repeated =
+        RepeatedEvents.in(part, store, sources.ofFiles(format), /* waits= */ true);
     sources.noteHeld(stamp, repeated.sources());
     // A copy of the batch would unpack all of its tags.
     part.addAll(repeated.holds());
@@ -221,7 +223,13 @@ final class WriteApplier {
         format <= Commands.SECOND_FORMAT
             ? Originals.NONE
             : Originals.of(
-                events, store, Suppliers.memoize(this::unloadedRows), ambiguous, sources.ofFiles(format), format, areOwnIds);
+                events,
+                store,
+                Suppliers.memoize(this::unloadedRows),
+                ambiguous,
+                sources.ofFiles(format),
+                format,
+                areOwnIds);
     Verdict verdict = saveWith(stamp, originals, events, save);
     if (verdict.hasStored() || verdict.hasPartStamp()) {
       ambiguous.list(stamp, originals.ambiguousIds());

@@ -33,6 +33,7 @@ import org.halvern.formats.kept.RowSample;
 import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.kept.SourceFolder;
 import org.halvern.formats.source.KeptRows;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Refusal;
@@ -54,6 +55,10 @@ final class KeptSource implements Closeable {
   static final String ERASURES = "erasures";
 
   private static final String DEAL = "deal";
+
+  /** Whether the rows are those of the last load alone. Release 0.6 did not note it. */
+  private static final String IS_ONE_EXTRACT = "is one extract";
+
   private static final String EMPTY_AT = "empty at ";
   private static final String GENERATION_AT = "followed generation at ";
 
@@ -75,6 +80,9 @@ final class KeptSource implements Closeable {
   private final Map<Long, Map<String, String>> replaced = new HashMap<>();
 
   private List<String> restored = List.of();
+
+  /** The sites whose lost deltas the load would take out of the folder. */
+  private List<String> losingDeltas = List.of();
 
   /** Waits for any other command that has it. */
   KeptSource(Path path, PrintWriter err) throws IOException {
@@ -160,11 +168,18 @@ final class KeptSource implements Closeable {
     for (Path path : foldersOf(all, source)) {
       try (var kept = new KeptSource(path, err)) {
         // A load may have come in between.
-        if (!source.state().holdsRows()) {
+        if (!source.state().holdsRows() && !kept.isOfOtherSitesThan(source.site())) {
           kept.folder.delete();
         }
       }
     }
+  }
+
+  /** A site that was added after a deal may have a source of its own under the same name. */
+  private boolean isOfOtherSitesThan(String site) throws IOException {
+    Set<String> noted = folder.notesOf(folder.newest(List.of())).keySet();
+    return !noted.contains(GENERATION_AT + site)
+        && noted.stream().anyMatch(name -> name.startsWith(GENERATION_AT));
   }
 
   /**
@@ -211,6 +226,16 @@ final class KeptSource implements Closeable {
               .formatted(keptFormat, format));
     }
 
+    boolean dropsRows = !strangers.isEmpty() || !keptFormat.equals(format);
+    if ((dropsRows || mode == Mode.REPLACE)
+        && !Boolean.parseBoolean(lastNotes.get(IS_ONE_EXTRACT))) {
+      losingDeltas =
+          sites.entrySet().stream()
+              .filter(site -> isBehind(site.getKey().site(), site.getValue(), newest))
+              .map(site -> site.getKey().site())
+              .toList();
+    }
+
     // A whole extract forgets the other notes.
     notes.putAll(Maps.filterKeys(lastNotes, name -> name.startsWith(EMPTY_AT)));
     notes.put(FORMAT, format);
@@ -222,7 +247,7 @@ final class KeptSource implements Closeable {
             notes.put(EMPTY_AT + site.site(), Long.toString(state.generation()));
           }
         });
-    if (!strangers.isEmpty() || !keptFormat.equals(format)) {
+    if (dropsRows) {
       kept.close();
       store = null;
       store = folder.open(0, ChangeIds.next(given));
@@ -311,18 +336,28 @@ final class KeptSource implements Closeable {
     // A whole extract owes nothing to the kept rows. But it may now be dealt otherwise, and the ids
     // of FHIR's events follow from all loads before it.
     boolean canReplay = sites.size() == 1 && !"FHIR".equals(notes.get(FORMAT));
+    for (String site : losingDeltas) {
+      stops.add(
+          ("site %s has lost loads of this source, as after a restore. This load would replace the"
+                  + " rows in %s, which may be the only copy of their deltas. To get those back,"
+                  + " repeat the newest load in its place. Give --yes here only if this extract has"
+                  + " their rows, or if you will load each of them again")
+              .formatted(site, path));
+    }
     for (String site : store().isAfresh() && canReplay ? List.<String>of() : restored) {
       stops.add(
           ("site %s has lost loads of this source, or may have, as after a restore. This load would not give it"
                   + " the rows and ids that it had then, so corrections that are sent again could miss theirs."
-                  + " %sWith --yes, it gets the newest rows that %s has. Then repeat no older load, and make"
+                  + " %sWith --yes, it gets %s. Then repeat no older load, and make"
                   + " each correction since the backup anew, from a fresh export")
               .formatted(
                   site,
                   canReplay
                       ? "Load a whole extract from before those corrections with --replace, and then all that followed it, in order. "
                       : "",
-                  path));
+                  store().isAfresh()
+                      ? "the rows of this extract alone"
+                      : "the newest rows that " + path + " has"));
     }
     for (MapFile file : forgotten) {
       stops.add(
@@ -425,7 +460,24 @@ final class KeptSource implements Closeable {
   }
 
   /** What the site is told. */
-  KeptRows at(SiteSource site) {
+  LoadOrder orderAt(SiteSource site, LoadOrder order) {
+    return (hasLostChangeOfIds(site) ? order.with(Mode.REPLACE) : order).with(rowsAt(site));
+  }
+
+  /**
+   * The kept rows had these ids already, so all of them stand for the extract that changed them.
+   */
+  private boolean hasLostChangeOfIds(SiteSource site) {
+    State state = requireNonNull(sites.get(site));
+    String prefix = notes.getOrDefault(ID_PREFIX, "");
+    return restored.contains(site.site())
+        && store().sendsAll()
+        && state.holdsRows()
+        && prefix.equals(lastNotes.get(ID_PREFIX))
+        && prefix.isEmpty() == (state.ids() == PatientIds.LOCAL);
+  }
+
+  private KeptRows rowsAt(SiteSource site) {
     long follows = requireNonNull(sites.get(site)).change();
     KeptRows rows =
         store().sendsAll()
@@ -450,6 +502,7 @@ final class KeptSource implements Closeable {
   /** Must have returned before any site is asked to adopt the load. */
   void propose(Set<String> tables) throws IOException {
     store().notes().putAll(notes);
+    store().notes().put(IS_ONE_EXTRACT, Boolean.toString(store().isAfresh()));
     store().save(tables);
   }
 

@@ -61,7 +61,7 @@ final class SiteShare implements Closeable {
 
   /** The order as this site gets it. */
   private LoadOrder own(LoadOrder order) {
-    return order.with(kept.at(source));
+    return kept.orderAt(source, order);
   }
 
   KnownCorrections.AtSite corrections() {

@@ -44,7 +44,8 @@ final class LoadAfterLossTest {
 
       assertThat(sites.load(delta, "--add").expect(2).err()).contains("has lost loads");
       assertThat(sites.with(POTASSIUM)).isEmpty();
-      sites.load(whole, "--replace").succeeded();
+      assertThat(sites.load(whole, "--replace").expect(2).err()).contains("only copy");
+      sites.load(whole, "--replace", "--yes").succeeded();
       assertThat(sites.with(POTASSIUM)).containsExactly("local:a:p1 7.0");
       sites.load(delta, "--add").succeeded();
 

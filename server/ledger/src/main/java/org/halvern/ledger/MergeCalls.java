@@ -3,13 +3,17 @@ package org.halvern.ledger;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.halvern.ledger.wire.LinksCopied;
 import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.ledger.wire.MergesAtLoss;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.PairsAfter;
 import org.halvern.ledger.wire.RecordKeys;
@@ -47,6 +51,10 @@ public record MergeCalls(NodeContext node) {
   public static final RpcMethod<Nothing, LinksCopied> COPY =
       RpcMethod.unary("merges.v1/Copy", Nothing.parser(), LinksCopied.parser(), Role.SITE);
 
+  /** Served by the ledger since release 0.7.0, for a site that is about to recover. */
+  public static final RpcMethod<PairsAfter, MergesAtLoss> AT_LOSS =
+      RpcMethod.unary("merges.v1/AtLoss", PairsAfter.parser(), MergesAtLoss.parser(), Role.SITE);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   public Set<ByteString> shownBesideHidden(List<MergedPair> pairs) {
@@ -69,15 +77,57 @@ public record MergeCalls(NodeContext node) {
     return call(COPY, Nothing.getDefaultInstance()).getDone();
   }
 
+  /** All pages. Empty if the ledger cannot vouch for the merges that the site had at that loss. */
+  public Optional<MergesAtLoss> mergesAtLoss(int loss) {
+    MergesAtLoss.Builder all = MergesAtLoss.newBuilder();
+    PairsAfter after = PairsAfter.getDefaultInstance();
+    while (true) {
+      MergesAtLoss page = call(AT_LOSS, after, Optional.of(MergesAtLoss.getDefaultInstance()));
+      if (page.getLoss() != loss) {
+        return Optional.empty();
+      } else if (page.getKnownCount() == 0) {
+        return Optional.of(all.build());
+      }
+      all.mergeFrom(page);
+      after = PairsAfter.newBuilder().setRecord(page.getKnownList().getLast().getRecord()).build();
+    }
+  }
+
+  /** The next pairs in the order of their records. A page has all of a record's pairs, or none. */
+  public static List<MergedPair> pageOf(Stream<MergedPair> pairs, PairsAfter after) {
+    Comparator<ByteString> byKey = ByteString.unsignedLexicographicalComparator();
+    List<MergedPair> rest =
+        pairs
+            .filter(pair -> byKey.compare(pair.getRecord(), after.getRecord()) > 0)
+            .sorted(Comparator.comparing(MergedPair::getRecord, byKey))
+            .toList();
+    int end = Math.min(rest.size(), PAIRS_PER_CALL);
+    while (end < rest.size() && rest.get(end).getRecord().equals(rest.get(end - 1).getRecord())) {
+      end++;
+    }
+    return rest.subList(0, end);
+  }
+
   private RecordKeys compare(RpcMethod<MergedPairs, RecordKeys> method, List<MergedPair> pairs) {
     return call(method, MergedPairs.newBuilder().addAllPairs(pairs).build());
   }
 
   private <Q, R> R call(RpcMethod<Q, R> method, Q request) {
+    return call(method, request, Optional.empty());
+  }
+
+  /**
+   * @param ofLastRelease stands for the reply of a ledger that does not have the method yet
+   */
+  private <Q, R> R call(RpcMethod<Q, R> method, Q request, Optional<R> ofLastRelease) {
     for (NodeConfig ledger : node.cluster().nodes(Role.LEDGER)) {
       try {
         return node.rpcClient().callDirect(ledger, method, request, TIMEOUT).join();
-      } catch (CompletionException _) {
+      } catch (CompletionException e) {
+        if (ofLastRelease.isPresent()
+            && String.valueOf(e.getMessage()).endsWith("it has no method " + method.name())) {
+          return ofLastRelease.get();
+        }
         // Any of its nodes can answer.
       }
     }

@@ -42,6 +42,7 @@ import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Eraser;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.LeaderChores;
+import org.halvern.site.write.LostMerges;
 import org.halvern.site.write.MergeKeeper;
 import org.halvern.site.write.Numbering;
 import org.halvern.site.write.OrphanedNames;
@@ -91,7 +92,8 @@ public final class SiteNode implements AutoCloseable {
     state = new SiteState(scratch, options, this::reportDamage);
     replica = Replicas.create(node, state, witness, space);
 
-    Reporter reporter = new Reporter(replica, state, ledger);
+    var lostMerges = new LostMerges(node.self().requireSite(), new MergeCalls(node));
+    Reporter reporter = new Reporter(replica, state, ledger, lostMerges);
     Siblings siblings = new Siblings(node, replica, state, reporter);
     SiteLog log = new SiteLog(replica, siblings, ledger);
 

@@ -135,6 +135,21 @@ public record LoadOrder(
     return with(ids, rows);
   }
 
+  public LoadOrder with(Mode newMode) {
+    return new LoadOrder(
+        kind,
+        newMode,
+        insteadOf,
+        confirmed,
+        ids,
+        tables,
+        successors,
+        kept,
+        stops,
+        respelled,
+        version);
+  }
+
   /** With these before its own. */
   public LoadOrder withStops(List<String> more) {
     List<String> all = Stream.concat(more.stream(), stops.stream()).toList();

@@ -29,6 +29,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Genesis;
 import org.halvern.ledger.wire.MergedPair;
+import org.halvern.ledger.wire.MergesAtLoss;
 import org.halvern.ledger.wire.PageRun;
 import org.halvern.ledger.wire.ReadPages;
 import org.halvern.ledger.wire.Restore;
@@ -263,6 +264,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   List<MergedPair> mergesLostBy(String site) {
     return locked(() -> open().mergesLostBy(site));
+  }
+
+  MergesAtLoss mergesAtLossOf(String site) {
+    return locked(() -> open().mergesAtLossOf(site));
   }
 
   LinkStates.Summary summaryOfLinks() {

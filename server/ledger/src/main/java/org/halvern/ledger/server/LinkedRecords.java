@@ -58,6 +58,9 @@ final class LinkedRecords {
         .handleBlocking(
             MergeCalls.COPY,
             (_, call) -> LinksCopied.newBuilder().setDone(copyAndCarry(call.caller())).build());
+    node.rpcServer()
+        .handleBlocking(
+            MergeCalls.AT_LOSS, (after, call) -> sites.atLoss(call.caller().requireSite(), after));
     node.rpcServer().handleBlocking(MergeCalls.COMPARE, (pairs, _) -> compare(pairs));
     node.rpcServer()
         .handleBlocking(

@@ -23,6 +23,7 @@ import org.halvern.ledger.state.LinkStates;
 import org.halvern.ledger.wire.ChangeLinks;
 import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.ledger.wire.MergesAtLoss;
 import org.halvern.ledger.wire.PairsAfter;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
@@ -133,6 +134,19 @@ record SiteLinks(NodeContext node, LedgerMachine machine, LedgerAdmin admin, Run
     return machine.isRetired(site)
         ? Lists.transform(links.getPairsList(), LinkCopies::unsure)
         : links.getPairsList();
+  }
+
+  /** Answers {@link MergeCalls#AT_LOSS}. */
+  MergesAtLoss atLoss(String site, PairsAfter after) {
+    catchUp.run();
+    MergesAtLoss all = machine.mergesAtLossOf(site);
+    List<MergedPair> page = MergeCalls.pageOf(all.getKnownList().stream(), after);
+    Set<ByteString> records = page.stream().map(MergedPair::getRecord).collect(Collectors.toSet());
+    return MergesAtLoss.newBuilder()
+        .setLoss(all.getLoss())
+        .addAllKnown(page)
+        .addAllDue(Iterables.filter(all.getDueList(), pair -> records.contains(pair.getRecord())))
+        .build();
   }
 
   /** Brings the copy up to date. Empty if the ledger cannot take the site's word yet. */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.halvern.ledger.wire.ChangeLinks;
 import org.halvern.ledger.wire.MergedPair;
 import org.halvern.ledger.wire.MergedPairs;
+import org.halvern.ledger.wire.MergesAtLoss;
 import org.halvern.model.Refusal;
 
 /** What each site last said of its linked records, for the time when it is down or retired. */
@@ -21,6 +22,12 @@ public final class LinkCopies {
   private static final String KEPT = "kept";
   private static final String LOST = "lost";
   private static final String RENAMED_BEFORE_LOSS = "renamed before a loss";
+
+  /** Those of the lost merges that a recovering site is to take back, as sure as they were. */
+  private static final String DUE = "due";
+
+  /** The number of the last loss at which the copy had all of a recovering site's merges. */
+  private static final String WHOLE_AT = "whole at loss";
 
   /** Only entries of format 7 write these two, so that replicas of release 0.5.0 stay alike. */
   private static final String PARTED = "parted";
@@ -91,6 +98,29 @@ public final class LinkCopies {
     return BitSet.valueOf(Objects.requireNonNullElse(store.get(key), new byte[0]));
   }
 
+  boolean wasWholeAt(String site, int loss) {
+    return loss > 0 && store.getLong(key(site, WHOLE_AT)) == loss;
+  }
+
+  /** For a site that takes the copy's merges in place of its backup's. Before {@link #noteLoss}. */
+  void noteWholeAt(String site, int loss) {
+    store.putLong(key(site, WHOLE_AT), loss);
+    pairs(site, KEPT).forEach(pair -> store.put(key(site, DUE, unsure(pair)), pair));
+  }
+
+  void dropDue(String site) {
+    pairs(site, DUE).forEach(pair -> store.delete(key(site, DUE, unsure(pair))));
+  }
+
+  MergesAtLoss atLoss(String site, int loss) {
+    return MergesAtLoss.newBuilder()
+        .setLoss(loss)
+        .addAllKnown(pairs(site, KEPT))
+        .addAllKnown(pairs(site, LOST))
+        .addAllDue(pairs(site, DUE))
+        .build();
+  }
+
   /** The load that would part them may never come, so they are unsure from now on. */
   void noteLoss(String site) {
     for (MergedPair pair : pairs(site, KEPT)) {
@@ -145,7 +175,12 @@ public final class LinkCopies {
     }
     store.putLong(key(site, "generation"), change.getGeneration() + 1);
     change.getRemovedList().forEach(pair -> remove(site, pair));
-    change.getRegainedList().forEach(pair -> store.delete(key(site, LOST, pair)));
+    for (MergedPair pair : change.getRegainedList()) {
+      store.delete(key(site, LOST, pair));
+      if (store.get(key(site, DUE, pair)) != null) {
+        store.delete(key(site, DUE, pair));
+      }
+    }
     for (MergedPair pair : change.getAddedList()) {
       store.put(key(site, KEPT, pair), pair);
       store.delete(key(site, PARTED, unsure(pair)));

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.halvern.ledger.wire.AcceptLoss;
+import org.halvern.ledger.wire.MergesAtLoss;
+import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Recoveries;
 import org.halvern.ledger.wire.Report;
 import org.halvern.model.Refusal;
@@ -111,6 +114,33 @@ public final class LinkStates {
           .filter(site -> site.ties != null && !site.ties.getHasShares())
           .forEach(site -> beginRecovery(site, 0));
     }
+  }
+
+  /**
+   * Whether the copy has every merge that the site has, and is no older than its backup. A load's
+   * merges are copied before it counts, so that holds of any place which the site has reported.
+   */
+  boolean isCopyWhole(Site site, Point restored) {
+    return !site.unheard
+        && (site.isRecovering()
+            ? copies.wasWholeAt(site.name, site.losses)
+            : !site.linking && restored.getPosition() <= site.point.getPosition());
+  }
+
+  /** For a loss that has just been accepted, before the recovery that it calls for has begun. */
+  void offerMerges(Site site, AcceptLoss loss) {
+    if (!site.isRecovering()) {
+      copies.dropDue(site.name);
+    }
+    if (site.isRecovering() || loss.getRecoverySteps() > 0) {
+      copies.noteWholeAt(site.name, site.losses);
+    }
+  }
+
+  MergesAtLoss mergesAtLoss(Site site) {
+    return site.isRecovering() && !site.unheard && copies.wasWholeAt(site.name, site.losses)
+        ? copies.atLoss(site.name, site.losses)
+        : MergesAtLoss.getDefaultInstance();
   }
 
   void beginRecovery(Site site, int leastSteps) {

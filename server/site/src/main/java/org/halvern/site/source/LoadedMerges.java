@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,10 +27,12 @@ import org.halvern.formats.source.StandIn;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.model.Texts;
 import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.KeptMerges;
 import org.halvern.site.state.Sources;
 
 /**
@@ -43,8 +46,10 @@ public final class LoadedMerges {
   private final LoadRequest request;
   private final Function<List<Merge>, Set<ByteString>> shownBesideHidden;
 
-  /** By their record's digest. */
+  /** By their record's digest, or by {@link #standInFor} its key if a restore has lost that. */
   private final ImmutableListMultimap<String, Merge> stored;
+
+  private final boolean lacksDigests;
 
   /** The digests of merged records of which the load's order says nothing. */
   private final Set<String> unspoken;
@@ -75,7 +80,8 @@ public final class LoadedMerges {
     this.request = request;
     this.shownBesideHidden = shownBesideHidden;
     boolean canMerge = request.order().kind() == LoadOrder.Kind.RESOURCES;
-    stored = Multimaps.index(canMerge ? known : Set.of(), Merge::getRecord);
+    stored = Multimaps.index(canMerge ? known : Set.of(), LoadedMerges::recordOf);
+    lacksDigests = stored.values().stream().anyMatch(merge -> merge.getRecord().isEmpty());
     underFormerIds = known.stream().filter(this::changesIdsOf).collect(Collectors.toSet());
     unspoken = new HashSet<>(stored.keySet());
     intoErased = Set.copyOf(Multimaps.filterValues(stored, this::isIntoErased).keySet());
@@ -93,25 +99,21 @@ public final class LoadedMerges {
             .setRecordKey(keyOf(record))
             .setSurvivorKey(keyOf(survivor))
             .build();
-    unspoken.remove(merge.getRecord());
-    List<Merge> earlier = stored.get(merge.getRecord());
-    earlier.stream()
-        .filter(old -> isOwn(old) && !old.getSurvivor().equals(merge.getSurvivor()))
-        .forEach(parted::add);
+    List<Merge> earlier = new ArrayList<>();
+    for (String known : storedAs(record, merge.getRecord())) {
+      unspoken.remove(known);
+      earlier.addAll(stored.get(known));
+    }
+    earlier.stream().filter(old -> isOwn(old) && !leadsTo(survivor, old)).forEach(parted::add);
     Optional<Merge> same =
         earlier.stream()
-            .filter(old -> isOwn(old) && isSame(old, merge))
+            .filter(old -> isOwn(old) && leadsTo(survivor, old) && hasSameKeys(old, merge))
             // A source that changes back makes its merges anew, so that they are sure again.
             .filter(old -> !old.getOverruled() || !underFormerIds.contains(old))
             .findAny();
-    if (same.isPresent() && !same.get().getSource().equals(request.name())) {
-      parted.add(same.get());
-      takenOver.add(
-          same.get().toBuilder()
-              .setSource(request.name())
-              .addFormerSources(same.get().getSource())
-              .build());
-    } else if (same.isEmpty() && !record.equals(survivor)) {
+    if (same.isPresent()) {
+      takeOver(same.get(), merge);
+    } else if (!record.equals(survivor)) {
       made.add(
           merge.toBuilder()
               .addAllFormerSources(request.lineage().formerNames())
@@ -127,6 +129,54 @@ public final class LoadedMerges {
             .forEach(toErase::add);
       }
     }
+  }
+
+  /**
+   * This also completes a merge that the site has regained from the ledger, which has only keys.
+   */
+  private void takeOver(Merge old, Merge sent) {
+    Merge.Builder own =
+        old.toBuilder()
+            .setSource(sent.getSource())
+            .setRecord(sent.getRecord())
+            .setSurvivor(sent.getSurvivor());
+    if (!old.getSource().isEmpty() && !old.getSource().equals(sent.getSource())) {
+      own.addFormerSources(old.getSource());
+    }
+    if (!own.build().equals(old)) {
+      parted.add(old);
+      takenOver.add(own.build());
+    }
+  }
+
+  private static String recordOf(Merge merge) {
+    return merge.getRecord().isEmpty() ? standInFor(merge.getRecordKey()) : merge.getRecord();
+  }
+
+  private static String standInFor(ByteString key) {
+    return "key " + HexFormat.of().formatHex(key.toByteArray());
+  }
+
+  /** All under which {@link #stored} may have the record. */
+  private List<String> storedAs(String id, String digest) {
+    return lacksDigests
+        ? Stream.concat(Stream.of(digest), keysUnderAnyIds(id).map(LoadedMerges::standInFor))
+            .toList()
+        : List.of(digest);
+  }
+
+  private Stream<ByteString> keysUnderAnyIds(String id) {
+    String name = request.patient(id);
+    return Stream.of(name, Texts.underOtherIds(name, request.site())).map(KeptMerges::keyOf);
+  }
+
+  private boolean leadsTo(String survivor, Merge old) {
+    if (!old.getSurvivor().isEmpty()) {
+      return old.getSurvivor().equals(digestOf(survivor));
+    }
+    return StandIn.isOne(survivor)
+        ? isIntoErased(old)
+        : keysUnderAnyIds(survivor).anyMatch(old.getSurvivorKey()::equals);
   }
 
   /** Another source that still has rows speaks for its own merges. */
@@ -147,9 +197,8 @@ public final class LoadedMerges {
   }
 
   /** A load has no key for a record that was erased, and other keys under other {@code --ids}. */
-  private static boolean isSame(Merge old, Merge sent) {
-    return old.getSurvivor().equals(sent.getSurvivor())
-        && (sent.getRecordKey().isEmpty() || sent.getRecordKey().equals(old.getRecordKey()))
+  private static boolean hasSameKeys(Merge old, Merge sent) {
+    return (sent.getRecordKey().isEmpty() || sent.getRecordKey().equals(old.getRecordKey()))
         && (sent.getSurvivorKey().isEmpty() || sent.getSurvivorKey().equals(old.getSurvivorKey()));
   }
 
@@ -209,8 +258,10 @@ public final class LoadedMerges {
 
   private void watch(Event event) {
     boolean isOfPatient = Differences.tableOf(event).equals("Patient");
-    if (isOfPatient || !intoErased.isEmpty()) {
-      String record = Records.digest(event.patient());
+    if (!isOfPatient && intoErased.isEmpty()) {
+      return;
+    }
+    for (String record : storedAs(event.patient(), Records.digest(event.patient()))) {
       if (isOfPatient && unspoken.remove(record)) {
         stored.get(record).stream().filter(this::isOwn).forEach(parted::add);
         ofErased.remove(record);

@@ -14,7 +14,7 @@ public record LocalIds(String site) {
     return id.startsWith(ownPrefix()) ? id : ownPrefix() + id;
   }
 
-  String idOf(String name) {
+  public String idOf(String name) {
     return name.startsWith(ownPrefix()) ? name.substring(ownPrefix().length()) : name;
   }
 

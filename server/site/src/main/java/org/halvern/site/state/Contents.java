@@ -346,7 +346,7 @@ public final class Contents {
         writes.settleOldParts(stamp, command.getSettlements().getReleasedStampsList(), true);
         writes.settleOldParts(stamp, command.getSettlements().getDroppedStampsList(), false);
       }
-      case ENROLMENT -> facts.enrol(Enrolment.parseFrom(command.getEnrolment()));
+      case ENROLMENT -> enrol(command);
       case NEW_PATIENTS -> {
         List<String> names = command.getNewPatients().getNamesList();
         withdrawals().noteNewPatients(stamp, command.getFormat(), names);
@@ -391,6 +391,16 @@ public final class Contents {
     }
     publish(entry.mark());
     return verdicts;
+  }
+
+  private void enrol(Command command) throws IOException {
+    Enrolment next = Enrolment.parseFrom(command.getEnrolment());
+    // A late copy would undo what loads have said since.
+    if (command.hasMergesAtLoss() && next.getLosses() > progress.enrolment().getLosses()) {
+      sources.merges().noteAdopted(command.getMergesAtLoss());
+      facts.renewTies(sources);
+    }
+    facts.enrol(next);
   }
 
   private Verdict pledge(long stamp, PledgeLoad pledge, Withdrawals keptOut) {

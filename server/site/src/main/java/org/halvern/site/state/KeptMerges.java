@@ -162,8 +162,10 @@ public final class KeptMerges {
   }
 
   private static List<String> sourcesOf(Merge merge) {
+    // One that was regained after a restore has no source if the backup lacks its record.
     return storedNamesOf(
-        Stream.concat(Stream.of(merge.getSource()), merge.getFormerSourcesList().stream()));
+        Stream.concat(Stream.of(merge.getSource()), merge.getFormerSourcesList().stream())
+            .filter(name -> !name.isEmpty()));
   }
 
   /** What the rows of these sources name, and their corrections. */

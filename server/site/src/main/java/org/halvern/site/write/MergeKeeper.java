@@ -3,13 +3,13 @@ package org.halvern.site.write;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.ledger.MergeCalls;
 import org.halvern.ledger.wire.Enrolment;
 import org.halvern.ledger.wire.MergedPair;
@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sets the site's merged and renamed records against the ledger's withdrawals. */
 public final class MergeKeeper {
-  private static final Comparator<ByteString> BY_KEY =
-      ByteString.unsignedLexicographicalComparator();
-
   private final SiteLog log;
   private final SiteState state;
   private final WithdrawalKeeper withdrawals;
@@ -65,6 +62,10 @@ public final class MergeKeeper {
   }
 
   LoadedMerges of(LoadRequest request) {
+    if (state.contents().isRecovering() && request.order().kind() == LoadOrder.Kind.RESOURCES) {
+      // The ledger drops a lost merge that this load parts only if it has seen the site regain it.
+      var _ = ledger.haveLinksCopied();
+    }
     return new LoadedMerges(request, merges(), this::shownBesideHidden);
   }
 
@@ -113,17 +114,8 @@ public final class MergeKeeper {
       Stream.concat(staged.stream().map(SourceChange::getIdChange), idChanges().stream())
           .forEach(change -> renamed.or(BitSet.valueOf(change.getPatients().toByteArray())));
     }
-    List<MergedPair> rest =
-        pairsOf(all.stream())
-            .filter(pair -> BY_KEY.compare(pair.getRecord(), after.getRecord()) > 0)
-            .sorted(Comparator.comparing(MergedPair::getRecord, BY_KEY))
-            .toList();
-    int end = Math.min(rest.size(), MergeCalls.PAIRS_PER_CALL);
-    while (end < rest.size() && rest.get(end).getRecord().equals(rest.get(end - 1).getRecord())) {
-      end++;
-    }
     return MergedPairs.newBuilder()
-        .addAllPairs(rest.subList(0, end))
+        .addAllPairs(MergeCalls.pageOf(pairsOf(all.stream()), after))
         .setRenamed(ByteString.copyFrom(renamed.toByteArray()))
         .setMayHaveResources(after.getAsksForResources() && mayHaveResources())
         .build();
@@ -132,11 +124,14 @@ public final class MergeKeeper {
   /** Rows that only older versions have count too. */
   private boolean mayHaveResources() {
     try (NewestRows rows = state.contents().store().newestRows()) {
-      return rows.mayHave(
-          SourceRows.ofSources(name -> !name.isEmpty())
-              .tagged(Declared.TABLE_TAG)
-              .where(row -> "Patient".equals(row.tags().get(Declared.TABLE_TAG))));
+      return rows.mayHave(patientsAmong(SourceRows.ofSources(name -> !name.isEmpty())));
     }
+  }
+
+  /** The events that FHIR's Patient resources give. */
+  static SourceRows patientsAmong(SourceRows rows) {
+    return rows.tagged(Declared.TABLE_TAG)
+        .where(row -> "Patient".equals(row.tags().get(Declared.TABLE_TAG)));
   }
 
   /** Makes up for what withdrawals have missed, and renews the ledger's copy. For one thread. */

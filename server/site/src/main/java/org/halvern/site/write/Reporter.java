@@ -45,13 +45,15 @@ public final class Reporter {
   private final Replica replica;
   private final SiteState state;
   private final SiteLedger ledger;
+  private final LostMerges lostMerges;
   private volatile @Nullable Standing latest;
   private volatile @Nullable Throwable lastFailure;
   private final List<Sent> inFlight = new ArrayList<>();
   private long sentReports;
   private long latestNumber;
 
-  public Reporter(Replica replica, SiteState state, SiteLedger ledger) {
+  public Reporter(Replica replica, SiteState state, SiteLedger ledger, LostMerges lostMerges) {
+    this.lostMerges = lostMerges;
     this.replica = replica;
     this.state = state;
     this.ledger = ledger;
@@ -191,7 +193,13 @@ public final class Reporter {
           "this site has reported to another ledger; an admin must run \"halvern rebuild-ledger\"");
     }
     Enrolment next = Enrolments.at(standing);
-    byte[] entry = Commands.encode(Command.newBuilder().setEnrolment(next.toByteString()), replica);
+    Command.Builder command = Command.newBuilder().setEnrolment(next.toByteString());
+    lostMerges.dueWith(next, state.contents()).ifPresent(command::setMergesAtLoss);
+    if (command.hasMergesAtLoss() && !replica.hasSwitched()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE, "this site can recover once all its replicas run this release");
+    }
+    byte[] entry = Commands.encode(command, replica);
     replica.await(replica.propose(entry, EventWriter.TIMEOUT).mark(), EventWriter.TIMEOUT);
     SiteReport progress = state.contents().reportable();
     Standing answer = send(progress).join();

@@ -1,0 +1,145 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.retraction;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The kept rows are the only copy of the deltas that a site has lost, and give them all back. */
+final class KeptRowsAfterLossTest {
+  private Hospitals sites;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder, List.of("a"));
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceThatWasEmptyInTheBackupGetsAllItsRows(boolean isFhir) throws IOException {
+    sites.load(resultOf(9, isFhir), "--source", "s").succeeded();
+    unload("s");
+    Path backup = sites.backUp();
+    sites.load(resultOf(8, isFhir), "--source", "s").succeeded();
+    sites.load(resultOf(1, isFhir), "--source", "s", "--replace").succeeded();
+    Path newest = resultOf(2, isFhir);
+    sites.load(newest, "--source", "s", "--add").succeeded();
+    sites.restore(backup);
+
+    assertThat(sites.load(newest, "--source", "s", "--add").expect(2).err()).contains("lost loads");
+    sites.load(newest, "--source", "s", "--add", "--yes").succeeded();
+
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 2.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWholeExtractStopsBeforeItDeletesLostDeltas(boolean isFhir) throws IOException {
+    Path whole = resultOf(1, isFhir);
+    sites.load(whole).succeeded();
+    Path backup = sites.backUp();
+    sites.load(whole, "--replace").succeeded();
+    sites.load(resultOf(2, isFhir), "--add").succeeded();
+    Path newest = resultOf(3, isFhir);
+    sites.load(newest, "--add").succeeded();
+    sites.restore(backup);
+
+    assertThat(sites.load(whole, "--replace").expect(2).err())
+        .contains("only copy")
+        .doesNotContain("gets the newest rows");
+    sites.load(newest, "--add", "--yes").succeeded();
+
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 2.0", "p3 3.0");
+  }
+
+  @Test
+  void aWholeExtractThatFollowsAnotherDoesNotStop() throws IOException {
+    sites.load(resultOf(1, false)).succeeded();
+    Path backup = sites.backUp();
+    sites.load(resultOf(2, false), "--add").succeeded();
+    Path whole = sites.omop("1,p1,1", "2,p2,5");
+    sites.load(whole, "--replace").succeeded();
+    sites.restore(backup);
+
+    sites.load(whole, "--replace").succeeded();
+
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 5.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNewestDeltaRepeatsALostChangeOfIds(boolean isFhir) throws IOException {
+    Path whole = resultOf(1, isFhir);
+    sites.load(whole).succeeded();
+    Path newest = resultOf(3, isFhir);
+    assertThat(sites.load(newest, "--add", "--ids", "local", "--yes").expect(2).err())
+        .contains("load all of it with --replace");
+    Path backup = sites.backUp();
+    sites.load(whole, "--replace", "--ids", "local", "--yes").succeeded();
+    sites.load(resultOf(2, isFhir), "--add").succeeded();
+    sites.load(newest, "--add").succeeded();
+    sites.restoreToRecover(backup);
+
+    sites.load(newest, "--add", "--ids", "local", "--yes").succeeded();
+
+    assertThat(sites.with(POTASSIUM))
+        .containsExactly("local:a:p1 1.0", "local:a:p2 2.0", "local:a:p3 3.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNewestDeltaRepeatsALostInsteadOf(boolean isFhir) throws IOException {
+    Path whole = resultOf(1, isFhir);
+    sites.load(whole, "--source", "old").succeeded();
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
+    Path backup = sites.backUp();
+    sites.load(whole, "--source", "new", "--instead-of", "old").succeeded();
+    sites.load(resultOf(2, isFhir), "--source", "new", "--add").succeeded();
+    Path newest = resultOf(3, isFhir);
+    sites.load(newest, "--source", "new", "--add").succeeded();
+    sites.restore(backup);
+
+    sites.load(newest, "--source", "new", "--add", "--instead-of", "old", "--yes").succeeded();
+
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 2.0", "p3 3.0");
+  }
+
+  @Test
+  void anAddedSitesUnloadLeavesTheRowsOfADealThatItHadNoShareOf() throws IOException {
+    sites.add("b");
+    sites.run("load", "--deal", resultOf(1, false)).succeeded();
+    sites.add("c");
+    sites.run("load", "--site", "c", resultOf(9, false)).succeeded();
+
+    sites.run("unload", "--site", "c", "--source", "omop").succeeded();
+
+    sites.retire("c");
+    sites.run("load", "--deal", resultOf(2, false), "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 2.0");
+  }
+
+  private void unload(String source) {
+    sites.run("unload", "--site", "a", "--source", source).succeeded();
+  }
+
+  private Path resultOf(int patient, boolean isFhir) throws IOException {
+    String result = Fhir.potassium("k" + patient, 1, "p" + patient, patient);
+    return isFhir
+        ? sites.folder("a.ndjson", Fhir.lines(List.of(result)))
+        : sites.omop("%d,p%<d,%<d".formatted(patient));
+  }
+}

@@ -161,6 +161,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [carrying-corrections-over](carrying-corrections-over.md): An upgrade merges each old correction with today's reading of its row.
 - [one-judge-of-corrections](one-judge-of-corrections.md): One class judges every correction in a load's reach. **Changed by** [stops-for-corrections](stops-for-corrections.md).
 - [stops-for-corrections](stops-for-corrections.md): Where the input does not settle a case, the load stops.
+- [following-a-spelling](following-a-spelling.md): A correction knows its code as it is written, and a load stops at one that cannot follow.
 - [saving-a-dealt-load](saving-a-dealt-load.md): A dealt load is held, sealed and checked at every site before it is adopted. **Changed by** [a-whole-deal](a-whole-deal.md).
 - [a-whole-deal](a-whole-deal.md): The ledger makes a dealt load count at all sites, or at none.
 

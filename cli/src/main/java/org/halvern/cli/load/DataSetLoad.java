@@ -1,5 +1,8 @@
 package org.halvern.cli.load;
 
+import org.halvern.node.Deadline;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -55,6 +58,9 @@ record DataSetLoad(
   /** Each keeps tables of the words and tags that it has seen. This leaves room for the rest. */
   private static final long HEAP_PER_WRITER = 36 << 20;
 
+  /** A site whose last replica has just restarted has not learnt of that yet. */
+  private static final Duration TIME_TO_SWITCH = Duration.ofSeconds(8);
+
   void run(DataSet data, Notation notation, @Nullable Path visitFile) throws IOException {
     String source = options.sourceOf(data);
     String replaced = options.insteadOf();
@@ -63,6 +69,7 @@ record DataSetLoad(
         deal
             ? Deals.statesAt(client, sites, source).firstEntry().getValue()
             : new SiteSource(client, sites.getFirst(), source).state();
+    requireTodaysRules(source);
     var remembered =
         new RememberedIds(keptFolder, new SiteSource(client, sites.getFirst(), source), err);
     PatientIds said = deal ? PatientIds.NETWORK : options.idsOf(remembered);
@@ -129,6 +136,21 @@ record DataSetLoad(
     }
     for (String site : replaced == null ? List.<String>of() : sites) {
       KeptSource.forget(keptFolder, new SiteSource(client, site, requireNonNull(replaced)), err);
+    }
+  }
+
+  /** The sites refuse such a load themselves, but only once all of it is read. */
+  private void requireTodaysRules(String source) {
+    Deadline deadline = Deadline.after(TIME_TO_SWITCH);
+    for (String site : sites) {
+      while (!new SiteSource(client, site, source).hasTodaysRules()) {
+        if (deadline.passed()) {
+          throw JointSave.adding(
+              new Refusal(Refusal.Kind.BAD_INPUT, ("site %s takes a data set from this command only once each of its replicas runs this"
+            + " release. Finish its upgrade, and load again").formatted(site)), JointSave.NOTHING_SAVED);
+        }
+        Uninterruptibles.sleepUninterruptibly(TIME_TO_SWITCH.dividedBy(50));
+      }
     }
   }
 

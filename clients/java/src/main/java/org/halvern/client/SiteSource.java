@@ -88,6 +88,12 @@ public record SiteSource(HalvernClient client, String site, String name, EventId
         client.callSite(site, "GET", path() + "?kept=sites", null), State.class);
   }
 
+  /** Whether the site has the rules by which this release reads a data set. */
+  public boolean hasTodaysRules() {
+    JsonNode state = client.callSite(site, "GET", path() + "?kept=rules", null);
+    return state.path("orderVersion").asInt() >= LoadOrder.VERSION;
+  }
+
   /**
    * How far one of the replicas is with a load: an event takes a step when it is read, and at most
    * one when it is stored. 0 if that replica was not sent the load.

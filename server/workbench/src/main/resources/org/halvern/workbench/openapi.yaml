@@ -591,7 +591,7 @@ paths:
       security: [{token: ["write:SITE"]}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: kept, in: query, schema: {type: string}, description: "Adds what `halvern load` needs: `holdsRows`, `change` and `unkeptTables`, and with the value `sites` the last two."}
+        - {name: kept, in: query, schema: {type: string}, description: "Adds what `halvern load` needs: `holdsRows`, `change` and `unkeptTables`, with the value `sites` the last two, and with `rules` `orderVersion`."}
         - {name: steps, in: query, schema: {type: integer}, description: "The `change` of a running load. Adds `steps`."}
         - {name: merged, in: query, schema: {type: string}, description: "Adds `merged`."}
       responses:
@@ -610,6 +610,7 @@ paths:
                   steps: {type: integer, description: "The events of that load that this replica has read, plus those that it has stored."}
                   holdsRows: {type: boolean, description: "Whether it was loaded, and not unloaded since."}
                   change: {type: integer, description: "Names the rows that the command kept for its last load; 0 if it kept none."}
+                  orderVersion: {type: integer, description: "With kept=rules, the version of the order that the site takes for a data set."}
                   unkeptTables: {type: array, items: {type: string}, description: The tables whose events come from no kept rows.}
                   isShare: {type: boolean, description: Whether its last load was dealt over several sites.}
                   followsLoss: {type: boolean, description: Whether the site has lost writes since it last had this data set.}

@@ -1,5 +1,6 @@
 package org.halvern.site.http;
 
+import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
@@ -65,6 +66,7 @@ final class LoadRoutes {
   private final BulkLoader loader;
   private final Snapshots snapshots;
   private final Supplier<FormerSpellings> spellings;
+  private final BooleanSupplier hasSwitched;
   private final LongJobs loads;
 
   LoadRoutes(
@@ -72,12 +74,14 @@ final class LoadRoutes {
       BulkLoader loader,
       Snapshots snapshots,
       Supplier<FormerSpellings> spellings,
+      BooleanSupplier hasSwitched,
       int loadsAtOnce) {
     this.node = node;
     this.site = node.self().requireSite();
     this.loader = loader;
     this.snapshots = snapshots;
     this.spellings = spellings;
+    this.hasSwitched = hasSwitched;
     this.loads = new LongJobs(node.scheduler().background(), "load", loadsAtOnce);
   }
 
@@ -170,6 +174,9 @@ final class LoadRoutes {
           .put("change", source.getKeptChange())
           .put("unkeptTables", source.getUnkeptTablesList());
     }
+    if ("rules".equals(request.queryParam("kept"))) {
+      state.put("orderVersion", ReadingRules.orderVersion(hasSwitched.getAsBoolean()));
+    }
     if (request.queryParam("merged") != null) {
       state.put("merged", loader.mergedRecords());
     }
@@ -207,6 +214,9 @@ final class LoadRoutes {
             LoadOrder.MEDIA_TYPE,
             (body, id) -> {
               LoadOrder order = LoadOrder.read(body);
+              // This also catches up with a switch that other replicas have made.
+              long keptChange = loader.source(change.source()).getKeptChange();
+              ReadingRules.require(order, keptChange, hasSwitched.getAsBoolean());
               if (order.kept().dealtOver() > 1 && !"share".equals(request.queryParam("hold"))) {
                 throw new Refusal(
                     Refusal.Kind.BAD_INPUT,

@@ -1,15 +1,14 @@
 package org.halvern.cli.load;
 
-import org.halvern.node.Deadline;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -39,6 +38,7 @@ import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,8 +146,12 @@ record DataSetLoad(
       while (!new SiteSource(client, site, source).hasTodaysRules()) {
         if (deadline.passed()) {
           throw JointSave.adding(
-              new Refusal(Refusal.Kind.BAD_INPUT, ("site %s takes a data set from this command only once each of its replicas runs this"
-            + " release. Finish its upgrade, and load again").formatted(site)), JointSave.NOTHING_SAVED);
+              new Refusal(
+                  Refusal.Kind.BAD_INPUT,
+                  ("site %s takes a data set from this command only once each of its replicas runs this"
+                          + " release. Finish its upgrade, and load again")
+                      .formatted(site)),
+              JointSave.NOTHING_SAVED);
         }
         Uninterruptibles.sleepUninterruptibly(TIME_TO_SWITCH.dividedBy(50));
       }

@@ -75,7 +75,9 @@ public final class WriteRoutes {
                 "this replica is overloaded with writes; send the same request again shortly",
                 Optional.empty())
             .within(largeWork);
-    this.loads = new LoadRoutes(node, loader, snapshots, writer::formerSpellings, replica::hasSwitched, loadsAtOnce);
+    this.loads =
+        new LoadRoutes(
+            node, loader, snapshots, writer::formerSpellings, replica::hasSwitched, loadsAtOnce);
   }
 
   public void serve() {

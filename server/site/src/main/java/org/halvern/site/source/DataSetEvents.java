@@ -312,10 +312,14 @@ final class DataSetEvents {
     Predicate<String> isLive =
         id -> batch.findOwnId(id).filter(row -> !row.event().deleted()).isPresent();
     if (isReason(sent)) {
+      // The first reload after an early release gives the reason its visit's corrections.
       boolean falls =
-          !ids.former().isEmpty()
-              && ids.former().stream().allMatch(id -> isDisowned(id, sent))
-              && !hadUnretracted(sent);
+          request.replacesEarlierRelease()
+              ? ids.former().stream().allMatch(id -> corrections.find(batch.finder, id).isPresent())
+                  && !isLive.test(ids.stored())
+              : !ids.former().isEmpty()
+                  && ids.former().stream().allMatch(id -> isDisowned(id, sent))
+                  && !hadUnretracted(sent);
       return falls ? ids.former().stream() : Stream.empty();
     }
     return ids.former().stream()

@@ -2,13 +2,16 @@ package org.halvern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.halvern.client.HalvernClient;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -25,6 +28,13 @@ class SignInOnTwoGatewaysTest {
       new TestCluster("--sites=a", "--replicas=1", "--ledgers=1", "--gateways=2");
 
   @TempDir Path downloads;
+
+  /** An earlier test's issuer has gone. */
+  @BeforeEach
+  void offerNoSignOn() throws IOException {
+    Path file = CLUSTER.directory().configFile();
+    Files.writeString(file, Files.readString(file).replaceFirst("(?s)signIn:.*", ""));
+  }
 
   @Test
   void signingOutEndsATabOnAnotherGateway() throws Exception {

@@ -312,6 +312,7 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
     browser.write("-- an edit");
     browser.driver.get(page + "health");
     browser.driver.get(link);
+    browser.signIn(admin);
     browser.sees(".count", "2");
     assertThat(editorText()).isEqualTo("\"LAB:1\"");
     // The plain page between has no icon.

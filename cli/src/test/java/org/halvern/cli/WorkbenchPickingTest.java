@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.Browser.eventually;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
@@ -30,10 +34,26 @@ class WorkbenchPickingTest extends WorkbenchFixture {
     eventually(() -> assertThat(CLUSTER.run("codes", "LOCAL:").out()).contains("coxibs-1"));
   }
 
+  /** Gout has no descendants, but a code of another vocabulary maps to it. */
+  @BeforeAll
+  static void loadAMappedCode(@TempDir Path folder) throws IOException {
+    Path omop = folder.resolve("omop");
+    TestCluster.copy(AtlasSample.DEFINITION.resolveSibling("omop"), omop);
+    Files.writeString(
+        omop.resolve("concept.csv"),
+        "7,Gout,Condition,SNOMED,S,7\n8,Idiopathic podagra,Condition,ICD10CM,,M10.0\n",
+        StandardOpenOption.APPEND);
+    Files.writeString(
+        omop.resolve("concept_relationship.csv"),
+        "concept_id_1,concept_id_2,relationship_id\n8,7,Maps to\n7,7,Maps to\n5,5,Maps to\n");
+    CLUSTER.run("vocabulary", omop).succeeded();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "'', asthma, UNDER \"SNOMED:4\"",
     "'', coxibs, UNDER \"RXNORM:6789\"",
+    "'', gout, UNDER \"SNOMED:7\"",
     "'', male, \"PERSON:sex:male\"",
     "'', childhood asthma, \"SNOMED:5\"",
     "'', SNOMED:4, \"SNOMED:4\"",

@@ -177,6 +177,7 @@ class WorkbenchTypedTextTest extends WorkbenchFixture {
     browser.write("-- an edit");
     browser.driver.get("about:blank");
     browser.driver.get(link);
+    browser.signIn(admin);
     browser.sees("#imported", "not in the history");
     browser.click("Bring it back");
     browser.sees(".cm-content", "-- an edit");

@@ -2,6 +2,7 @@
 
 import { anyReady, atAnyGateway, unlessStuck } from "./failover.js";
 import { watchProgress } from "./progress.js";
+import { secrets } from "./secrets.js";
 
 /** @import { Answer, CodeName, Complete, Found, FoundCodes, Holder, Outline, Question, Sites } from "./types.js" */
 /** @import { Progress } from "./progress.js" */
@@ -78,10 +79,10 @@ export async function persist(attempt, signal, onRefusal) {
 }
 
 export const token = {
-  get: () => sessionStorage.getItem(TOKEN_KEY) ?? "",
+  get: () => secrets.get(TOKEN_KEY) ?? "",
   /** @param {string} secret */
-  set: (secret) => sessionStorage.setItem(TOKEN_KEY, secret),
-  forget: () => sessionStorage.removeItem(TOKEN_KEY),
+  set: (secret) => secrets.set(TOKEN_KEY, secret),
+  forget: () => secrets.forget(TOKEN_KEY),
   /** Called when any call finds it revoked or expired. @type {(refusal: Refusal) => void} */
   onRejected: () => {},
 };

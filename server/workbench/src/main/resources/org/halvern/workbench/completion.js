@@ -67,13 +67,13 @@ function facts({ patients, units, descendants }, found) {
 }
 
 /**
- * A person who picks a name means the concept, with all its kinds. One who has written the code
+ * A person who picks a name means the concept, with all its kinds and spellings. One who has written the code
  * itself means what they wrote.
  * @param {Code} picked
  * @param {string} typed
  */
-function meansConcept({ code, descendants }, typed) {
-  return descendants > 0 && code !== typed.trim();
+function meansConcept({ code, descendants, mapped = 0 }, typed) {
+  return descendants + mapped > 0 && code !== typed.trim();
 }
 
 /** @param {CompletionContext} context */

@@ -40,6 +40,13 @@ export class Drafts {
     if (holder) sessionStorage.setItem(`${KEY}.${holder}`, this.#editor.text);
   }
 
+  /** @param {string} holder of the tab when it was last at this page */
+  putAwayWhatWasLeft(holder) {
+    const { text } = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
+    sessionStorage.removeItem(KEY);
+    if (text) sessionStorage.setItem(`${KEY}.${holder}`, text);
+  }
+
   /** @param {string} holder */
   takeBack(holder) {
     const key = `${KEY}.${holder}`;

@@ -1,6 +1,8 @@
 // Gateways that stand in for each other. "Moving on" in docs/http.md states the rule, which all
 // clients share.
 
+import { reload } from "./secrets.js";
+
 const CHECK_AFTER_MILLIS = 500;
 const READY_MILLIS = 1000;
 
@@ -32,7 +34,7 @@ export async function standIn() {
 export async function loadAnew() {
   const other = await standIn();
   if (other) location.assign(`${other}/${location.hash}`);
-  else location.reload();
+  else reload();
 }
 
 /**

@@ -35,8 +35,13 @@ export function showInAddressBar(link = location.pathname) {
 
 /** Back must not bring the next person to the links that were opened until now. */
 export function forgetLinks() {
-  sessionStorage.setItem(VISIT_KEY, `${visit() + 1}`);
+  forgetEarlierLinks();
   showInAddressBar();
+}
+
+/** Likewise, but for a link that has only just been opened. */
+export function forgetEarlierLinks() {
+  sessionStorage.setItem(VISIT_KEY, `${visit() + 1}`);
 }
 
 function visit() {

@@ -8,13 +8,14 @@ import { Editor } from "./editor.js";
 import { EXAMPLES } from "./examples.js";
 import { copyHistory, History } from "./history.js";
 import { Importer } from "./importing.js";
-import { forgetLinks, linkTo, readLink, showInAddressBar } from "./link.js";
+import { forgetEarlierLinks, forgetLinks, linkTo, readLink, showInAddressBar } from "./link.js";
 import { Meaning } from "./meaning.js";
 import { Records } from "./records.js";
 import { offerRecruits } from "./recruits.js";
 import { Runner } from "./runner.js";
 import { Saver } from "./saving.js";
-import { Session } from "./session.js";
+import { hasStayed } from "./secrets.js";
+import { forgetLastHolder, Session } from "./session.js";
 import { hasReturned } from "./sign-in.js";
 import { siteChoice } from "./site-choice.js";
 import { SiteHealth } from "./sites.js";
@@ -115,7 +116,7 @@ addEventListener("keydown", (event) => {
     runner.cancel();
   }
 });
-// A page that the browser kept in memory may be that of someone who has signed out since.
+// A page that the browser kept in memory has given up its token, and must not show its results.
 addEventListener("pageshow", ({ persisted }) => {
   if (!persisted) return;
   document.body.style.display = "none";
@@ -141,6 +142,12 @@ byId("examples", HTMLElement).append(
     ),
   ),
 );
+
+const absentHolder = hasStayed || hasReturned ? undefined : forgetLastHolder();
+if (absentHolder) {
+  drafts.putAwayWhatWasLeft(absentHolder);
+  forgetEarlierLinks();
+}
 
 const link = readLink();
 waiting = link.question;

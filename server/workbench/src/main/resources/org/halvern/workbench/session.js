@@ -3,8 +3,9 @@
 import { asRefusal, identify, persist, token } from "./api.js";
 import { button, byId, element, replacePage } from "./dom.js";
 import { loadAnew, standIn } from "./failover.js";
+import { issuerSessions } from "./issuer-sessions.js";
 import * as signIn from "./sign-in.js";
-import { signedOutSince, startAfresh, tellOfSignOut } from "./sign-outs.js";
+import { hasSignedOut, startAfresh, tellOfSignOut } from "./sign-outs.js";
 
 /** @import { Refusal } from "./api.js" */
 
@@ -30,6 +31,8 @@ export class Session {
   #listener;
   #checking = new AbortController();
   #rejection = "";
+  /** @type {Promise<Awaited<ReturnType<typeof signIn.offer>> | undefined>} */
+  #offer = persist(signIn.offer, new AbortController().signal).catch(() => undefined);
   /** Why the token has not been checked yet. */
   #outage = "";
   #dialog = byId("token-dialog", HTMLDialogElement);
@@ -57,18 +60,15 @@ export class Session {
     signIn.onRenewalElsewhere((secret) => this.#useRenewed(secret));
     const offer = byId("sign-in", HTMLButtonElement);
     offer.addEventListener("click", () => signIn.goToIssuer().catch((e) => this.#explain(e)));
-    persist(signIn.isOffered, new AbortController().signal).then(
-      (isOffered) => offer.toggleAttribute("hidden", !isOffered),
-      () => {},
-    );
+    this.#offer.then((found) => offer.toggleAttribute("hidden", !found?.offered));
     setInterval(async () => {
-      if (await this.#hasEnded().catch(() => false)) return;
+      if (await this.#hasEnded()) return;
       await this.#renew();
       // Every call reports a rejection by itself.
       if (this.holder && !document.hidden) this.#noticeNewRoles().catch(() => {});
     }, CHECK_MILLIS);
     // A hidden tab's timers run late.
-    addEventListener("visibilitychange", () => document.hidden || this.#hasEnded().catch(() => {}));
+    addEventListener("visibilitychange", () => document.hidden || this.#hasEnded());
   }
 
   /** Uses the token that this tab has, or asks for one. */
@@ -102,16 +102,8 @@ export class Session {
   /** Drops the token if a sign-out elsewhere concerns it. */
   async #hasEnded() {
     const secret = signIn.lastToken();
-    const who = secret && (await signedOutSince(secret));
-    if (!who || secret !== signIn.lastToken()) return false;
-    if (who === "this session") {
-      this.#forget();
-    } else {
-      token.forget();
-      signIn.forgetGrant();
-      this.#describe("Enter a token");
-      this.ask("Someone has signed out while this tab was elsewhere, so sign in again.");
-    }
+    if (!secret || !(await hasSignedOut(secret)) || secret !== signIn.lastToken()) return false;
+    this.#forget();
     return true;
   }
 
@@ -143,7 +135,8 @@ export class Session {
   ask(problem = this.#rejection || this.#outage) {
     this.#problem.textContent = problem;
     this.#problem.hidden = !problem;
-    for (const id of ["take-over", "sign-out"]) byId(id, HTMLButtonElement).hidden = !lastName();
+    byId("take-over", HTMLButtonElement).hidden = !lastName();
+    byId("sign-out", HTMLButtonElement).hidden = !lastName() && !issuerSessions.any();
     if (!this.#dialog.open) this.#dialog.showModal();
   }
 
@@ -173,7 +166,7 @@ export class Session {
     const { signal } = this.#checking;
     let holder;
     try {
-      if (!pasted && (await persist(() => this.#hasEnded(), signal, onOutage))) return;
+      if (!pasted && (await this.#hasEnded())) return;
       holder = await persist(() => identify(secret, signal), signal, onOutage);
       if (pasted) await startAfresh(secret);
       // A sign-out or another token may have come meanwhile.
@@ -182,7 +175,7 @@ export class Session {
       if (!signal.aborted) onRefused(asRefusal(thrown));
       return;
     }
-    // Only now, since Sign out needs the grant if the new token is refused.
+    // Only now, since the earlier holder stays if the new token is refused.
     if (pasted) signIn.forgetGrant();
     let takesOver = pasted?.takesOver;
     const { name } = holder;
@@ -219,14 +212,14 @@ export class Session {
     this.#listener.rejected();
   }
 
-  #signOut() {
+  async #signOut() {
     const warning = "Your token has stopped working, so signing out loses the query in the editor.";
     if (this.#rejection && !confirm(warning)) return;
-    const [secret, issuer] = [signIn.lastToken(), signIn.signOutUrl()];
-    const goOn = () => (issuer ? location.assign(issuer) : loadAnew());
+    const tokens = [signIn.lastToken(), ...issuerSessions.idTokens()].filter(Boolean);
     otherTabs.postMessage(lastName());
     const notice = this.#forget(false);
     notice.replaceChildren("Signing out…");
+    const goOn = () => this.#leaveForIssuer(notice);
     const onOutage = (/** @type {Refusal} */ { message }) =>
       notice.replaceChildren(
         element(
@@ -238,10 +231,27 @@ export class Session {
         button(["Go on without telling it"], goOn),
       );
     // A token that is refused is of no use to any other page either.
-    const told = secret
-      ? persist(() => tellOfSignOut(secret), new AbortController().signal, onOutage)
-      : Promise.resolve();
-    told.then(goOn, goOn);
+    const tell = (/** @type {string} */ secret) =>
+      persist(() => tellOfSignOut(secret), new AbortController().signal, onOutage);
+    await Promise.allSettled(tokens.map(tell));
+    await goOn();
+  }
+
+  /**
+   * A tab that may have signed in at another gateway goes to the issuer even with a pasted token.
+   * @param {HTMLElement} notice
+   */
+  async #leaveForIssuer(notice) {
+    const { offered, signOutUrl } = (await signIn.offer().catch(() => this.#offer)) ?? {};
+    const issuer = issuerSessions.newestUrl() || signOutUrl;
+    const mayHaveSession = issuerSessions.any() || (offered && issuerSessions.maybeElsewhere());
+    issuerSessions.forget();
+    if (!mayHaveSession) return loadAnew();
+    signIn.askAgain();
+    if (issuer) return location.assign(issuer);
+    const warning =
+      "This page is signed out, but it could not end a session with your organisation. If you had one, close the whole browser.";
+    notice.replaceChildren(element("p", "", warning), button(["Go on"], loadAnew));
   }
 
   #forget(loadsAnew = true) {
@@ -285,6 +295,14 @@ async function isSamePerson(last, next) {
     await new Promise((shown) => addEventListener("visibilitychange", shown, { once: true }));
   }
   return confirm(`Was the token ${last} yours? OK keeps its query and history for ${next}.`);
+}
+
+/** A tab that has been elsewhere may be in other hands. Gives the name of its last holder here. */
+export function forgetLastHolder() {
+  const name = lastName();
+  sessionStorage.removeItem(NAME_KEY);
+  signIn.forgetGrant();
+  return name;
 }
 
 function lastName() {

@@ -3,6 +3,8 @@
 import { call, Refusal, token } from "./api.js";
 import { digest } from "./digest.js";
 import { standIn } from "./failover.js";
+import { issuerSessions } from "./issuer-sessions.js";
+import { secrets } from "./secrets.js";
 import { startAfresh } from "./sign-outs.js";
 
 const TRIP_KEY = "halvern.trip";
@@ -14,7 +16,7 @@ const SIGNED_OUT_KEY = "halvern.signed-out";
 /** A copied tab has the same refresh token, and an issuer takes its second use for theft. */
 const renewals = new BroadcastChannel("halvern.renewals");
 
-/** @typedef {{accessToken?: string, refreshToken?: string, renewAt: number, shownName?: string, signOutUrl?: string}} Grant */
+/** @typedef {{accessToken?: string, refreshToken?: string, renewAt: number, shownName?: string}} Grant */
 
 /** Taken as this module loads, so that the rest of the page sees the link that it was left at. */
 const arrival = takeArrival();
@@ -42,9 +44,9 @@ function redirectUri() {
   return `${location.origin}/signed-in`;
 }
 
-/** @returns {Promise<boolean>} */
-export async function isOffered() {
-  return (await callOpenly("/v1/sign-in")).offered;
+/** @returns {Promise<{offered: boolean, signOutUrl?: string}>} */
+export function offer() {
+  return callOpenly("/v1/sign-in");
 }
 
 export async function goToIssuer() {
@@ -72,9 +74,10 @@ export async function redeemCode() {
   }
   const body = { code, verifier: arrival.trip.verifier, redirectUri: redirectUri() };
   // Someone whose account has no role is then asked which account to use.
-  localStorage.setItem(SIGNED_OUT_KEY, "");
+  askAgain();
   const reply = await callOpenly("/v1/sign-in/tokens", body);
   localStorage.removeItem(SIGNED_OUT_KEY);
+  issuerSessions.add(reply.signOutUrl);
   await startAfresh(reply.accessToken);
   return keep(reply);
 }
@@ -82,13 +85,13 @@ export async function redeemCode() {
 /** @param {{accessToken: string, expiresInMs: number}} reply */
 function keep({ expiresInMs, ...rest }) {
   const renewAt = Date.now() + expiresInMs / 2;
-  sessionStorage.setItem(GRANT_KEY, JSON.stringify({ ...rest, renewAt }));
+  secrets.set(GRANT_KEY, JSON.stringify({ ...rest, renewAt }));
   return rest.accessToken;
 }
 
 /** @returns {Grant | null} */
 function grant() {
-  return JSON.parse(sessionStorage.getItem(GRANT_KEY) ?? "null");
+  return JSON.parse(secrets.get(GRANT_KEY) ?? "null");
 }
 
 /** It still names the session to the gateways after it has stopped working. */
@@ -122,14 +125,13 @@ async function renew() {
   try {
     const reply = await callOpenly("/v1/sign-in/tokens", { refreshToken });
     if (!isStillWanted()) return undefined;
-    // Only the first reply is sure to have had the ID token, which names the session to end.
-    const secret = keep({ refreshToken, ...reply, signOutUrl: old.signOutUrl });
+    const secret = keep({ refreshToken, ...reply });
     renewals.postMessage({ refreshToken, next: grant() });
     return secret;
   } catch (thrown) {
     giveBack();
     if (thrown instanceof Refusal && thrown.status < 500 && isStillWanted()) {
-      sessionStorage.setItem(GRANT_KEY, JSON.stringify({ ...grant(), refreshToken: undefined }));
+      secrets.set(GRANT_KEY, JSON.stringify({ ...grant(), refreshToken: undefined }));
     }
     return undefined;
   }
@@ -162,17 +164,17 @@ function claim(id) {
 export function onRenewalElsewhere(use) {
   renewals.addEventListener("message", ({ data }) => {
     if (grant()?.refreshToken !== data.refreshToken) return;
-    sessionStorage.setItem(GRANT_KEY, JSON.stringify(data.next));
+    secrets.set(GRANT_KEY, JSON.stringify(data.next));
     use(data.next.accessToken);
   });
 }
 
-/** Where the issuer's own session ends, which would let the next person in as this one. */
-export function signOutUrl() {
-  return grant()?.signOutUrl;
+/** The next person who signs in at this gateway is asked who they are. */
+export function askAgain() {
+  localStorage.setItem(SIGNED_OUT_KEY, "");
 }
 
 export function forgetGrant() {
-  if (grant()) localStorage.setItem(SIGNED_OUT_KEY, "");
-  sessionStorage.removeItem(GRANT_KEY);
+  if (issuerSessions.any()) askAgain();
+  secrets.forget(GRANT_KEY);
 }

@@ -135,6 +135,7 @@ export interface Code {
   units: string[];
   patients: Count;
   descendants: number;
+  mapped?: number;
 }
 
 export interface CodeName {

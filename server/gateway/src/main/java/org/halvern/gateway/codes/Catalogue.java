@@ -1,5 +1,8 @@
 package org.halvern.gateway.codes;
 
+import static java.util.function.Predicate.not;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,7 +33,8 @@ final class Catalogue {
       Set<String> units,
       Object patients,
       Object events,
-      int descendants) {}
+      int descendants,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int mapped) {}
 
   private static final String WITHHELD = "withheld";
 
@@ -108,7 +112,8 @@ final class Catalogue {
         new TreeSet<>(usage.units().keySet()),
         patients,
         patients instanceof Long ? count(code, "events", usage.events()) : WITHHELD,
-        concept.descendants());
+        concept.descendants(),
+        vocabulary == null ? 0 : (int) vocabulary.mappedTo(code).stream().filter(not(code::equals)).count());
   }
 
   /** Totals list no patients, so the code alone fixes the noise. */

@@ -2,6 +2,7 @@ package org.halvern.gateway.signin;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
+import com.google.common.collect.ImmutableSet;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -17,6 +18,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,7 +40,7 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
 
   /** Refuses with 401 unless the signature, issuer, audience and times are right. */
   JWTClaimsSet verify(String token) {
-    JWTClaimsSet claims = verifyOrigin(token);
+    JWTClaimsSet claims = verifyOrigin(token, Set.of(config.audience()));
     Instant now = Instant.now();
     if (!expiry(claims).isAfter(now)) {
       throw invalid("it has expired");
@@ -49,8 +51,15 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
     return claims;
   }
 
-  /** The same at any time. Such a token names a session to end, and must let nobody in. */
+  /**
+   * The same at any time, and also of the workbench's ID tokens. Such a token names a session to
+   * end, and must let nobody in.
+   */
   JWTClaimsSet verifyOrigin(String token) {
+    return verifyOrigin(token, ImmutableSet.of(config.audience(), config.clientId()));
+  }
+
+  private JWTClaimsSet verifyOrigin(String token, Set<String> audiences) {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
@@ -63,9 +72,11 @@ record AccessTokens(SignInConfig config, IssuerClient issuer) {
         new JWSVerificationKeySelector<>(ALGORITHMS, (wanted, _) -> issuer.keys(wanted)));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
-            config.audience(),
+            // The library asks this set whether it has null, which Set.of would not allow.
+            new HashSet<>(audiences),
             new JWTClaimsSet.Builder().issuer(config.issuer()).build(),
-            Set.of("sub", "exp")) {
+            Set.of("sub", "exp"),
+            Set.of()) {
           // So the library leaves the times alone.
           @Override
           protected @Nullable Date currentTime() {

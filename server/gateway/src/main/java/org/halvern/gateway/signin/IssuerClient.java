@@ -96,6 +96,11 @@ final class IssuerClient {
     }
   }
 
+  /** Whether it has said where its endpoints are, so that asking for one takes no time. */
+  synchronized boolean isKnown() {
+    return discovery.state() == Future.State.SUCCESS;
+  }
+
   URI authorizationEndpoint() {
     return endpoints().authorization;
   }

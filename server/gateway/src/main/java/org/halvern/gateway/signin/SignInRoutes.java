@@ -49,16 +49,23 @@ record SignInRoutes(
   private static final Duration LEASE_MARGIN = Duration.ofMillis(100);
 
   void add() {
-    http.openRoute(
-        HandlerType.GET,
-        "/v1/sign-in",
-        request -> Json.send(request, 200, Map.of("offered", configured.get().isPresent())));
+    http.openRoute(HandlerType.GET, "/v1/sign-in", this::offer);
     http.openRoute(HandlerType.POST, "/v1/sign-in", this::begin);
     http.openRoute(HandlerType.POST, "/v1/sign-in/tokens", this::redeem);
     http.openRoute(HandlerType.POST, "/v1/sign-in/endings", this::lastEnding);
     http.landingRoute(
         "/signed-in",
         request -> request.redirect("/#signed-in&" + Strings.nullToEmpty(request.queryString())));
+  }
+
+  private void offer(Context request) {
+    Optional<AccessTokens> tokens = configured.get();
+    ObjectNode reply = Json.MAPPER.createObjectNode().put("offered", tokens.isPresent());
+    tokens
+        .filter(each -> each.issuer().isKnown())
+        .flatMap(each -> each.issuer().signOutAddress(each.config().clientId(), Optional.empty()))
+        .ifPresent(address -> reply.put("signOutUrl", address.toString()));
+    Json.send(request, 200, reply);
   }
 
   private void begin(Context request) throws IOException {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -12,6 +14,7 @@ import java.util.List;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +50,24 @@ class LateCopiesTest {
     assertThat(countOf(name)).isZero();
     assertThat(send(kind, name, "new " + name).statusCode()).isEqualTo(200);
     assertThat(countOf(name)).isEqualTo(1);
+  }
+
+  @Test
+  void anUploadThatBreaksOffIsNoRefusal() throws Exception {
+    byte[] file = file("broken", LARGE);
+    URI replica = CLUSTER.config().url(CLUSTER.node("a-1"));
+    try (var socket = new Socket(replica.getHost(), replica.getPort())) {
+      String head =
+          ("POST /v1/loads HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k4\r\n"
+                  + "Content-Type: %s\r\nContent-Length: %d\r\n\r\n")
+              .formatted(CLUSTER.directory().readAdminToken(), EventStream.MEDIA_TYPE, file.length);
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      socket.getOutputStream().write(file, 0, file.length / 2);
+      socket.shutdownOutput();
+      var _ = socket.getInputStream().readAllBytes();
+    }
+
+    assertThat(send("large file", "broken", "k4").statusCode()).isEqualTo(200);
   }
 
   /** One event conflicts, and the others have the name as their code. */

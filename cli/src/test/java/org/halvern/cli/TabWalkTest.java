@@ -149,7 +149,8 @@ class TabWalkTest {
     }
     browser.driver.executeScript("window.isOld = true");
     browser.click("Sign out");
-    Browser.eventually(() -> assertThat(browser.driver.executeScript("return window.isOld")).isNull());
+    Browser.eventually(
+        () -> assertThat(browser.driver.executeScript("return window.isOld")).isNull());
     if (hasSessionAtIssuer) {
       assertThat(browser.driver.getCurrentUrl()).as("after %s", walked).contains("/endsession");
     }

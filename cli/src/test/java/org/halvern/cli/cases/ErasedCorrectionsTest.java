@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.cli.cases.Fhir.mergedInto;
 import static org.halvern.cli.cases.Fhir.patient;
 import static org.halvern.cli.cases.Fhir.potassium;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,92 @@ final class ErasedCorrectionsTest {
       sites.write("a", corrected(sites.only("old", POTASSIUM), wrong.time(), 6.1));
       sites.load(parting).succeeded();
       assertThat(sites.with(POTASSIUM)).containsExactly("old 6.1");
+    }
+  }
+
+  @Test
+  void anOutdatedCorrectionOfAnErasedPatientTakesNobodysEvent(@TempDir Path folder)
+      throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Event outdated = movedFromGoneToP2(sites);
+      sites.run("withdraw", "--erase", "gone").succeeded();
+
+      assertThatThrownBy(() -> sites.write("a", outdated)).hasMessageContaining("new export");
+      assertThat(sites.with(POTASSIUM)).containsExactly("p2 61.0");
+    }
+  }
+
+  @Test
+  @KnownBug("Expecting code to raise a throwable")
+  void anOutdatedCorrectionGivesNobodyAnErasedPatientsEvent(@TempDir Path folder)
+      throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      Event outdated = movedFromGoneToP2(sites);
+      sites.run("withdraw", "--erase", "p2").succeeded();
+
+      assertThatThrownBy(() -> sites.write("a", outdated)).hasMessageContaining("new export");
+      assertThat(sites.with(POTASSIUM)).isEmpty();
+    }
+  }
+
+  /** Gives a correction that was made before the move. */
+  private static Event movedFromGoneToP2(Hospitals sites) throws IOException {
+    load(sites, potassium("r", 1, "gone", 61));
+    Event before = sites.only("gone", POTASSIUM);
+    load(sites, potassium("r", 2, "p2", 61));
+    return corrected(before, before.time(), 6.1);
+  }
+
+  @Test
+  void aChangeOfIdsBringsNoErasedEventBack(@TempDir Path folder) throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      String misfiled = potassium("r", 1, "p2", 4);
+      load(sites, misfiled);
+      Event wrong = sites.only("p2", POTASSIUM);
+      sites.write("a", corrected(wrong, wrong.time(), 4).withPatient("gone"));
+      sites.run("withdraw", "--erase", "gone").succeeded();
+
+      sites.load(export(sites, misfiled), "--replace", "--ids", "local", "--yes").succeeded();
+
+      assertThat(sites.with(POTASSIUM)).isEmpty();
+    }
+  }
+
+  @Test
+  void aCorrectionAfterTheErasureDoesNotKeepAResultFromItsTruePatient(@TempDir Path folder)
+      throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      load(sites, potassium("r", 1, "gone", 61));
+      Event wrong = sites.only("gone", POTASSIUM);
+      sites.run("withdraw", "--erase", "gone").succeeded();
+      sites.write("a", corrected(wrong, wrong.time(), 6.1));
+      load(sites, potassium("r", 1, "gone", 61));
+
+      Path refiled = export(sites, potassium("r", 2, "p2", 6.1));
+      assertThat(sites.load(refiled).expect(2).err()).contains(wrong.id(), "whose it was");
+      sites.load(refiled, "--yes").succeeded();
+      sites.load(refiled).succeeded();
+
+      assertThat(sites.with(POTASSIUM)).containsExactly("p2 6.1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p2", "gone"})
+  void aDealStopsForAnErasedCorrectionOnlyIfItsRowWasAnothers(String first, @TempDir Path folder)
+      throws IOException {
+    try (var sites = new Hospitals(folder, List.of("a", "b"))) {
+      Path extract = export(sites, potassium("r", 1, first, 4));
+      sites.run("load", "--deal", extract).succeeded();
+      String site = sites.events("a").isEmpty() ? "b" : "a";
+      Event wrong = sites.events(site).getFirst();
+      sites.write(site, corrected(wrong, wrong.time(), 5).withPatient("gone"));
+      sites.run("withdraw", "--erase", "gone").succeeded();
+
+      var again = sites.run("load", "--deal", "--replace", extract);
+
+      assertThat(again.err().contains("cannot follow a corrected row"))
+          .isEqualTo(first.equals("p2"));
     }
   }
 

@@ -185,6 +185,7 @@ class LocalDatesTest {
     String asOf = "AS OF '2021-12-31'; ";
     assertMembers(asOf + "'dx' AND 'PERSON:sex:female' EVER AFTER IT", "p");
     assertMembers(asOf + "'PERSON:sex:*' OR 'other'", "p", "unborn");
+    assertMembers(asOf + "'dx' AND 'PERSON:*' EVER AFTER IT", "p");
     assertMembers(asOf + "'*'", "p");
     var query = ParsedQuery.parse((asOf + "'dx'").replace('\'', '"'));
     var plan = MemoryNetwork.plan(query, false, Planner.Output.BREAKDOWN);

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Ranges;
 import org.halvern.storage.ids.CopiedIds;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdLookup;
@@ -266,6 +268,16 @@ public final class NewestRows implements AutoCloseable {
   private void pass(RowSource source, RoaringBitmap rows, Consumer<Row> action) {
     IntFunction<Event> events = source.events(rows.getCardinality(), patients);
     rows.forEach((int row) -> action.accept(new Row(events.apply(row), source, row)));
+  }
+
+  /** All but the erased, whether or not they have a row. */
+  public void forEachPatientName(Consumer<String> action) {
+    for (int number = 0; number < patients.nextNumber(); number++) {
+      byte[] name = patients.utf8Of(number);
+      if (name.length > 0 && !Ranges.isErased(name)) {
+        action.accept(new String(name, StandardCharsets.UTF_8));
+      }
+    }
   }
 
   /** Passes on the {@link Details#variant} of each live event of a source, but for some. */

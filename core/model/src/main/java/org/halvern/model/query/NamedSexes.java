@@ -18,6 +18,8 @@ public final class NamedSexes {
   /** The selector with no other codes than those, if it has any. */
   public static Optional<Selector> in(Selector selector) {
     return switch (selector) {
+      case Selector.Prefix(String text) when !text.isEmpty() && STEM.startsWith(text) ->
+          Optional.of(new Selector.Prefix(STEM));
       case Selector.Named named -> Optional.of(selector).filter(_ -> isSex(named.text()));
       case Selector.Codes codes -> anyOf(CODES.stream().filter(codes::has).map(Selector.Code::new));
       case Selector.Under _ -> Optional.empty();

@@ -113,7 +113,9 @@ final class Catalogue {
         patients,
         patients instanceof Long ? count(code, "events", usage.events()) : WITHHELD,
         concept.descendants(),
-        vocabulary == null ? 0 : (int) vocabulary.mappedTo(code).stream().filter(not(code::equals)).count());
+        vocabulary == null
+            ? 0
+            : (int) vocabulary.mappedTo(code).stream().filter(not(code::equals)).count());
   }
 
   /** Totals list no patients, so the code alone fixes the noise. */

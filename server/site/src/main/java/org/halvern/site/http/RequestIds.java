@@ -12,6 +12,7 @@ import com.google.common.io.ByteStreams;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.halvern.model.ErrorCode;
@@ -42,7 +43,8 @@ final class RequestIds {
     return () -> number;
   }
 
-  static Upload ofLoad(Context request, InputStream body) {
+  static Upload ofLoad(Context request, InputStream arriving) {
+    InputStream body = new UnbrokenBody(arriving);
     if (hasKey(request)) {
       return new Upload(body, ofKey(request));
     }
@@ -52,9 +54,8 @@ final class RequestIds {
             () -> {
               try {
                 ByteStreams.exhaust(hashed);
-              } catch (IOException _) {
-                throw new Refusal(
-                    Refusal.Kind.UNAVAILABLE, "the upload broke off; send the same request again");
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
               }
               String target = request.path() + new TreeMap<>(request.queryParamMap());
               return numberOf(Hashing.sha256().hashString(target + hashed.hash(), UTF_8));

@@ -216,13 +216,25 @@ final class CorrectedResource {
             .filter(slot -> slot.correction.isErased())
             .filter(
                 slot ->
-                    slot.original != null
-                        && (!keepsPatientOf(slot.original, request)
-                            || wasParted(slot.original, request)))
+                    slot.original == null
+                        ? !request
+                            .withdrawals()
+                            .erases(request.patient(events.getFirst().patient()))
+                        : !(keepsPatientOf(slot.original, request)
+                                || hadOtherIds(slot.original, request))
+                            || wasParted(slot.original, request))
             .toList();
     for (Slot slot : ofOthers) {
-      Original original = Objects.requireNonNull(slot.original);
-      if (wasParted(original, request)
+      Original original = slot.original;
+      if (original == null) {
+        if (stored.size() + slots.size() - ofOthers.size() < events.size()) {
+          request.stop(
+              ("at site %s, a correction gave the event %s to a patient who is erased, and the site"
+                      + " does not know whose it was before. Give --yes to save the event as the"
+                      + " export has it, and retract it if it is still wrong")
+                  .formatted(request.site(), slot.correction.id()));
+        }
+      } else if (wasParted(original, request)
           && stored.stream().noneMatch(row -> Original.hadCode(row, original.code()))
           && slots.stream()
               .noneMatch(anew -> !anew.correction.isErased() && original.code().equals(anew.code()))
@@ -236,6 +248,13 @@ final class CorrectedResource {
     }
     slots.removeAll(ofOthers);
     return ofOthers.stream().map(slot -> slot.correction.id()).toList();
+  }
+
+  /** Whether the corrected event was this patient's under the other choice of {@code --ids}. */
+  private boolean hadOtherIds(Original known, LoadRequest request) {
+    String id = events.getFirst().patient();
+    String local = new LocalIds(request.site()).nameOf(id);
+    return known.isOf(request.patient(id).equals(id) ? local : id);
   }
 
   /** Whether the source gave the corrected event to another patient, by a merge that is undone. */

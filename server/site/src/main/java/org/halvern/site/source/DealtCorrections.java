@@ -1,11 +1,14 @@
 package org.halvern.site.source;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
@@ -47,10 +50,11 @@ record DealtCorrections(
       return;
     }
     List<Line> lines = new ArrayList<>();
+    Supplier<Set<String>> stillKnown = Suppliers.memoize(() -> digestsOfPatients(stored));
     try (NewestRows.Finder finder = stored.new Finder()) {
       stored.scanCorrections(
           StoredCorrections.OF_DATA_SETS,
-          row -> lineOf(row.event(), finder).ifPresent(lines::add),
+          row -> lineOf(row.event(), finder, stillKnown).ifPresent(lines::add),
           _ -> {});
     }
     if (!lines.isEmpty()) {
@@ -67,10 +71,39 @@ record DealtCorrections(
     }
   }
 
-  private Optional<Line> lineOf(Event correction, NewestRows.Finder finder) {
+  /** Only of those whose rows were corrected to a patient who is erased, which are few. */
+  private Set<String> digestsOfPatients(NewestRows stored) {
+    Set<String> wanted = new HashSet<>();
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      stored.scanCorrections(
+          StoredCorrections.OF_DATA_SETS,
+          row ->
+              Optional.of(row.event())
+                  .filter(Event::isErased)
+                  .flatMap(erased -> corrections.lastOriginal(finder, erased.id()))
+                  .ifPresent(original -> wanted.add(original.patient())),
+          _ -> {});
+    }
+    Set<String> known = new HashSet<>();
+    stored.forEachPatientName(
+        name -> {
+          String digest = Original.digestOf(name);
+          if (wanted.contains(digest) && !request.withdrawals().erases(name)) {
+            known.add(digest);
+          }
+        });
+    return known;
+  }
+
+  private Optional<Line> lineOf(
+      Event correction, NewestRows.Finder finder, Supplier<Set<String>> stillKnown) {
     String id = correction.id();
     Optional<Original> original = corrections.lastOriginal(finder, id);
-    if (correction.isErased() || !(corrections.wasMet(id) || mayBeOfSource(original))) {
+    // An erased patient's own row cannot come back, but one that was taken from another can.
+    boolean isGoneForGood =
+        correction.isErased()
+            && original.filter(row -> stillKnown.get().contains(row.patient())).isEmpty();
+    if (isGoneForGood || !(corrections.wasMet(id) || mayBeOfSource(original))) {
       return Optional.empty();
     }
     String name =

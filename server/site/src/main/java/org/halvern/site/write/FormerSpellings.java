@@ -27,15 +27,19 @@ import org.jspecify.annotations.Nullable;
 public final class FormerSpellings {
   private static final int MAX_HINTS = 8;
 
+  private final SiteState state;
   private final CaughtUpRows rows;
 
   FormerSpellings(SiteLog log, SiteState state) {
+    this.state = state;
     rows = new CaughtUpRows(log, state);
   }
 
   /** The event to log, under the id that it was sent with. */
   public Event asStored(Event sent) {
-    return EventFields.checkIfChanged(sent, StaleTags.dropFrom(NormalText.of(sent), rows));
+    Event event = EventFields.checkIfChanged(sent, StaleTags.dropFrom(NormalText.of(sent), rows));
+    ErasedCorrections.requireFresh(event, state.withdrawals(), rows);
+    return event;
   }
 
   /** The event to log, and then the retractions of the copies that it outdates under other ids. */

@@ -175,7 +175,8 @@ Each file records one decision or measurement: the problem, the options with the
 - [true-words-for-counts-and-time](true-words-for-counts-and-time.md): A withheld count reads "at most 22", and answers note time past the data.
 - [token-leases](token-leases.md): Nodes trust their copy of the tokens for three seconds.
 - [single-sign-on](single-sign-on.md): The gateway calls the issuer, and the page keeps the state.
-- [sign-outs-in-the-ledger](sign-outs-in-the-ledger.md): The ledger keeps sign-outs, so that they reach every gateway.
+- [sign-outs-in-the-ledger](sign-outs-in-the-ledger.md): The ledger keeps sign-outs, so that they reach every gateway. **Changed by** the next.
+- [a-tab-has-one-holder](a-tab-has-one-holder.md): A page removes its tokens as the tab leaves it.
 - [audit-on-the-barrier](audit-on-the-barrier.md): A query's audit entry is the entry that fixes its snapshot.
 - [archiving-the-audit-trail](archiving-the-audit-trail.md): The trail is compressed, and can be moved into files.
 - [a-hospital-in-control](a-hospital-in-control.md): A hospital's pause, veto and record lie in a file that the hub never writes.

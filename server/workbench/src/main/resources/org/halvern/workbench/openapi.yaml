@@ -1337,6 +1337,7 @@ paths:
                 required: [offered]
                 properties:
                   offered: {type: boolean}
+                  signOutUrl: {type: string, description: "Where a browser ends its session at the issuer, if the issuer has named such a place."}
     post:
       operationId: beginSignIn
       summary: Begins the code flow with PKCE. The workbench calls this.
@@ -1411,7 +1412,7 @@ paths:
               type: object
               required: [accessToken]
               properties:
-                accessToken: {type: string, description: "Any token. An issuer's may have expired."}
+                accessToken: {type: string, description: "Any token. An issuer's may have expired, or be an ID token of the workbench."}
                 end: {type: boolean, default: false, description: "Saves a sign-out. Once it is answered, no gateway accepts the earlier access tokens of that session."}
       responses:
         "200":
@@ -1587,6 +1588,7 @@ components:
           patients: {$ref: "#/components/schemas/Count"}
           events: {$ref: "#/components/schemas/Count"}
           descendants: {type: integer}
+          mapped: {type: integer, description: How many other codes map to it. Absent if none does.}
     Count:
       type: [integer, string]
       description: For a token without the role members, it is blurred, and may be "at most 22" or "withheld".

@@ -226,7 +226,7 @@ class ArchitectureTest {
   void otherModulesUseOnlyTheApiOfStorage() {
     String api =
         "BatchOutcome|BulkWriter|CodeUsage|CodeVisitor|CorruptStoreException|Deletions|EventBatch|EventStore|FrozenStore|MemoryLimit"
-            + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|RevisionEdition|SourceRows"
+            + "|IdKind|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|RevisionEdition|SourceRows"
             + "|StoreOptions|StoreStats|StoreView|WatchedCorrections";
     noClasses()
         .that()

@@ -74,7 +74,7 @@ final class Twins {
       return 0;
     }
     boolean isOnTheDayBefore = when.time() % SECONDS_PER_DAY == 0 && when.date() < when.time();
-    return (isOnTheDayBefore ? -2 : 2) - (when.clock() == When.Clock.SKIPPED ? 1 : 0);
+    return (isOnTheDayBefore ? -2L : 2L) - (when.clock() == When.Clock.SKIPPED ? 1 : 0);
   }
 
   /** Changes the ids in the lists that were noted. */

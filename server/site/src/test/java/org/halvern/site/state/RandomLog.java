@@ -108,7 +108,7 @@ final class RandomLog {
           command.setRefusals(
               RefusalStep.newBuilder()
                   .setLoad(RequestAt.newBuilder().setRequest(request()).setAt(position())));
-      default -> command.setExpireBefore(Math.max(0, position() - random.nextInt(30)));
+      default -> command.setExpireBefore(Math.max(0L, (long) position() - random.nextInt(30)));
     };
   }
 

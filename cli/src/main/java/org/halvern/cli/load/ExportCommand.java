@@ -10,6 +10,7 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HalvernClient;
+import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,10 +34,16 @@ public final class ExportCommand extends HalvernCommand {
       description = "Exports this earlier snapshot, not the newest.")
   private @Nullable String snapshot;
 
+  @Option(
+      names = "--node",
+      paramLabel = "NAME",
+      description = "Exports whatever this replica holds, even if status says that it differs.")
+  private @Nullable String node;
+
   @Override
   public Integer call() throws IOException {
     try (HalvernClient client = cluster.client();
-        var export = client.export(site, snapshot, HalvernClient.ExportFormat.CSV);
+        var export = open(client);
         var progress = ProgressDisplay.ofBytes(err(), "Exporting", ProgressDisplay.UNKNOWN)) {
       nameUnsettled(export);
       if (export.isRecovering()) {
@@ -48,6 +55,15 @@ public final class ExportCommand extends HalvernCommand {
       copy(new InputStreamReader(export.body(), UTF_8), progress);
     }
     return ExitCode.DONE;
+  }
+
+  private HalvernClient.Export open(HalvernClient client) {
+    if (node == null) {
+      return client.export(site, snapshot, HalvernClient.ExportFormat.CSV);
+    } else if (snapshot != null) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "give --snapshot or --node, and not both");
+    }
+    return client.exportOfNode(site, node, HalvernClient.ExportFormat.CSV);
   }
 
   private void nameUnsettled(HalvernClient.Export export) {

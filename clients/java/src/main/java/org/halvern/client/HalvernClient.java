@@ -313,6 +313,15 @@ public final class HalvernClient implements AutoCloseable {
     String path =
         "/v1/export"
             + (snapshotId == null ? "" : "?snapshot=" + URLEncoder.encode(snapshotId, UTF_8));
+    return exportFrom(site, path, format);
+  }
+
+  /** Whatever one replica holds now, even if it stands aside because its contents differ. */
+  public Export exportOfNode(String site, String node, ExportFormat format) {
+    return exportFrom(site, "/v1/export?node=" + URLEncoder.encode(node, UTF_8), format);
+  }
+
+  private Export exportFrom(String site, String path, ExportFormat format) {
     String type = format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM;
     HttpResponse<InputStream> response = calls.download(replicas(site), path, type);
     HttpHeaders headers = response.headers();

@@ -13,17 +13,17 @@ public final class RangeLists {
   private final IntArrayList[] lists = new IntArrayList[Ranges.COUNT];
   private byte[] ranges = new byte[0];
   private int size;
+  private long order;
 
   /**
    * The lists when the site had so many patients. The arrays may be longer.
    *
    * @param ranges each patient's range, by the site's ordinal
+   * @param order the sum of their {@link #placeOf places}
    */
   @SuppressWarnings("ArrayRecordComponent") // Views are never compared.
-  public record View(int patientCount, byte[] ranges, int[][] lists, int[] counts) {
-    /**
-     * Differs, but for chance, if two nodes would give a patient of these ranges different ranks.
-     */
+  public record View(int patientCount, byte[] ranges, int[][] lists, int[] counts, long order) {
+    /** Of how many patients each of these ranges has. */
     public long digest(int fromRange, int toRange) {
       long digest = 0;
       for (int range = fromRange; range < toRange; range++) {
@@ -37,6 +37,17 @@ public final class RangeLists {
     Arrays.setAll(lists, _ -> new IntArrayList(0));
   }
 
+  /**
+   * Hashes an ordinal with its patient's range, which is all of a name that outlasts its erasure.
+   * The sums differ between nodes that have met the patients in another order, unless every patient
+   * who is out of place has one of the same range in their stead.
+   */
+  public static long placeOf(int ordinal, int range) {
+    long mixed = ((long) ordinal * Ranges.COUNT + range + 1) * 0x9E3779B97F4A7C15L;
+    mixed = (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
+    return mixed ^ (mixed >>> 29);
+  }
+
   public synchronized int size() {
     return size;
   }
@@ -44,6 +55,7 @@ public final class RangeLists {
   /** Adds the site's next patient, and returns their rank. */
   public synchronized int add(int range, int number) {
     makeRoom(1);
+    order += placeOf(size, range);
     ranges[size++] = (byte) range;
     lists[range].add(number);
     return lists[range].size() - 1;
@@ -53,8 +65,8 @@ public final class RangeLists {
   synchronized void addAll(byte[] theirRanges, int[] numbers, int from, int to) {
     makeRoom(to - from);
     System.arraycopy(theirRanges, from, ranges, size, to - from);
-    size += to - from;
     for (int at = from; at < to; at++) {
+      order += placeOf(size++, theirRanges[at] & 0xff);
       lists[theirRanges[at] & 0xff].add(numbers[at]);
     }
   }
@@ -84,9 +96,11 @@ public final class RangeLists {
       arrays[range] = lists[range].buffer;
       counts[range] = lists[range].size();
     }
+    long orderThen = order;
     for (int later = patientCount; later < size; later++) {
+      orderThen -= placeOf(later, ranges[later] & 0xff);
       counts[ranges[later] & 0xff]--;
     }
-    return new View(patientCount, ranges, arrays, counts);
+    return new View(patientCount, ranges, arrays, counts, orderThen);
   }
 }

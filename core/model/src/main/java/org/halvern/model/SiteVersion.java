@@ -17,6 +17,7 @@ import java.util.OptionalLong;
  * @param history changes when the site's ordinals may come to name other patients, as after a loss
  * @param unknown the ledger cannot vouch for the site's contents, as after a restart or a rebuild,
  *     so it may know any patient
+ * @param verdicts the running hash of the verdicts of the replica that reported it; 0 if unsaid
  */
 public record SiteVersion(
     long version,
@@ -27,7 +28,8 @@ public record SiteVersion(
     int patientCount,
     long rowsChanged,
     int history,
-    boolean unknown) {
+    boolean unknown,
+    long verdicts) {
   /** After the nth rebuild of the ledger, versions and its other counters start at n times this. */
   public static final long EPOCH_SPAN = 1L << 40;
 
@@ -37,6 +39,29 @@ public record SiteVersion(
   public SiteVersion {
     waitingParts = List.copyOf(waitingParts);
     releasedParts = List.copyOf(releasedParts);
+  }
+
+  public SiteVersion(
+      long version,
+      long position,
+      long hash,
+      List<Long> waitingParts,
+      List<Long> releasedParts,
+      int patientCount,
+      long rowsChanged,
+      int history,
+      boolean unknown) {
+    this(
+        version,
+        position,
+        hash,
+        waitingParts,
+        releasedParts,
+        patientCount,
+        rowsChanged,
+        history,
+        unknown,
+        0);
   }
 
   public SiteVersion(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.base.Utf8;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import java.io.DataInputStream;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.function.ObjIntConsumer;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
+import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
 import org.halvern.model.Refusal;
 import org.halvern.storage.codec.SealedFile;
@@ -56,6 +58,21 @@ public final class PatientTable {
       return erasedCount() + named;
     }
 
+    /** Of each name with its number. It is never stored, since it would outlast an erasure. */
+    public long digest() {
+      long sum = 0;
+      for (int entry = 0; entry < named; entry++) {
+        sum +=
+            Hashing.murmur3_128()
+                .newHasher()
+                .putInt(numbers[entry])
+                .putBytes(names.utf8(entry))
+                .hash()
+                .asLong();
+      }
+      return sum;
+    }
+
     /** While this stays the same, the pairs of an earlier moment are the first of a later one. */
     public int erasedCount() {
       return erased.getCardinality();
@@ -73,6 +90,7 @@ public final class PatientTable {
   private int nextNumber;
   private long namedBytes;
   private int erasedCount;
+  private long order;
 
   PatientTable() {}
 
@@ -114,6 +132,9 @@ public final class PatientTable {
   private void add(byte[] utf8, int number) {
     if (number >= entryOfNumber.length) {
       entryOfNumber = Arrays.copyOf(entryOfNumber, number + number / 2 + 1);
+    }
+    if (entryOfNumber[number] == 0) {
+      order += RangeLists.placeOf(number, Ranges.of(utf8));
     }
     if (Ranges.isErased(utf8)) {
       entryOfNumber[number] = ~Ranges.of(utf8);
@@ -181,6 +202,11 @@ public final class PatientTable {
 
   public synchronized int size() {
     return erasedCount + numberOfEntry.size();
+  }
+
+  /** The sum of the patients' {@link RangeLists#placeOf places}, which no erasure changes. */
+  public synchronized long order() {
+    return order;
   }
 
   /** Every patient's number is below this. */

@@ -69,10 +69,15 @@ final class Messages {
         version.getPatientCount(),
         version.getRowsChanged(),
         version.getHistory(),
-        version.getUnknown());
+        version.getUnknown(),
+        version.getVerdicts());
   }
 
   static SiteVersion floor(Standing standing) {
-    return version(standing.getVersion().toBuilder().setPoint(standing.getFloor()).build());
+    return version(
+        standing.getVersion().toBuilder()
+            .setPoint(standing.getFloor())
+            .setVerdicts(standing.getVerdicts())
+            .build());
   }
 }

@@ -100,6 +100,7 @@ final class RemoteSiteLedger implements SiteLedger {
         || !holds(lineage, standing.getFloor())) {
       standing = requireHeld(askStanding(), report, lineage);
     }
+    lineage.requireAgreement(standing);
     for (int tries = 0; tries < MAX_REPORT_TRIES; ) {
       if (!report.isEnrolledAt(standing)) {
         return standing;
@@ -112,6 +113,7 @@ final class RemoteSiteLedger implements SiteLedger {
               .addAllReplicas(replicas.get())
               .setMayHaveForgotten(mayHaveForgotten.getAsBoolean());
       standing = requireHeld(learn(command().setReport(page)), report, lineage);
+      lineage.requireAgreement(standing);
       long ahead = standing.getFloor().getPosition() - report.position();
       if (ahead >= 0 && !standing.getBehind()) {
         return standing;

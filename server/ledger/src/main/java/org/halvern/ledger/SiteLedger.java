@@ -25,6 +25,9 @@ public interface SiteLedger {
   interface Lineage {
     /** Position 0 with hash 0 is the empty log, and is never asked. */
     boolean holds(long position, long hash);
+
+    /** Refuses if the replica made something else of the entries than the ledger was told. */
+    default void requireAgreement(Standing standing) {}
   }
 
   /**

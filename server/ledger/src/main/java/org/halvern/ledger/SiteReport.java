@@ -47,6 +47,11 @@ public record SiteReport(
       return 0;
     }
 
+    /** The running hash of the verdicts up to an applied position; 0 if it is not known. */
+    default long verdictsAt(long position) {
+      return 0;
+    }
+
     /** As they are now. */
     default Ties ties() {
       return Ties.getDefaultInstance();
@@ -133,6 +138,7 @@ public record SiteReport(
             .setOldPartsBefore(facts.oldPartsBefore())
             .setWithdrawals(facts.withdrawalsDigest())
             .setTies(facts.ties())
+            .setVerdicts(facts.verdictsAt(position))
             .setFirstPatient(firstPatient)
             .setNames(names.build())
             .setFirstNote(Math.min(standing.getNoteCount(), noteCount));

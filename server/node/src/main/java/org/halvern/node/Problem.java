@@ -26,7 +26,7 @@ public record Problem(Cause cause, Effect effect, String text) {
     /** Another process owns its data folder. */
     IN_USE(true),
     /** Replicas with the same log have different contents. */
-    DIVERGED(false),
+    DIVERGED(true),
     CONFIGURATION(false),
     CERTIFICATE(false),
     CLOCK(false),

@@ -81,6 +81,15 @@ public interface Replica extends AutoCloseable {
   /** Whether the state may be read. */
   boolean isServing();
 
+  /**
+   * Whether its state may be wrong, by the group's digests or by {@link #setObjection}. It then
+   * neither leads nor proposes, and its state must answer no query. Its files are kept.
+   */
+  boolean standsAside();
+
+  /** Says why the state knows itself to be wrong, or that it no longer does. */
+  void setObjection(Optional<String> reason);
+
   /** As in {@link #status}, which costs far more. */
   Optional<String> leaderNode();
 

@@ -44,6 +44,11 @@ public interface ReplicatedState {
     /** The same on all replicas that have applied the same entries, whatever their files. */
     long compute() throws IOException;
 
+    /** A hash of its verdicts, if the state holds those against its witness's itself. */
+    default long verdicts() {
+      return 0;
+    }
+
     @Override
     default void close() {}
   }

@@ -12,16 +12,39 @@ import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.site.state.StoreFaults;
+import org.halvern.site.state.VerdictCheck;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.StoreView;
 
 /** Opens versions of the local state, after checking them against the replica's history. */
-record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
+record ReplicaViews(Replica replica, SiteState state, VerdictCheck check) implements SiteViews {
   private static final Duration SHARE_PAUSE = Duration.ofMillis(10);
 
   @Override
   public StoreView open(SiteVersion version, Duration timeout) {
+    if (replica.standsAside()) {
+      throw standingAside();
+    }
+    return openAsHeld(version, timeout);
+  }
+
+  @Override
+  public StoreView openOwn(Duration timeout) {
+    return openAsHeld(state.contents().newestVersion(), timeout);
+  }
+
+  @Override
+  public void reportOtherPatients(SiteVersion version) {
+    check.noteOtherPatients(version);
+  }
+
+  private static Refusal standingAside() {
+    return new Refusal(
+        Refusal.Kind.UNAVAILABLE, "this replica's contents may be wrong; see \"halvern status\"");
+  }
+
+  private StoreView openAsHeld(SiteVersion version, Duration timeout) {
     Mark mark = new Mark(version.position(), version.hash());
     Deadline deadline = Deadline.after(timeout);
     replica.await(mark, timeout);
@@ -40,6 +63,8 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica lacks some of those patients");
     } else if (!contents.hasShareOf(version)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica has yet to adopt a dealt load");
+    } else if (!check.admits(contents, version)) {
+      throw standingAside();
     }
     return contents.view(version);
   }
@@ -83,7 +108,7 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
 
   @Override
   public boolean isServing() {
-    return replica.isServing();
+    return replica.isServing() && !replica.standsAside();
   }
 
   @Override

@@ -37,6 +37,7 @@ import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.site.state.StoreFaults;
 import org.halvern.site.state.UnclearCorrections;
+import org.halvern.site.state.VerdictCheck;
 import org.halvern.site.totals.TotalsService;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Eraser;
@@ -93,7 +94,8 @@ public final class SiteNode implements AutoCloseable {
     replica = Replicas.create(node, state, witness, space);
 
     var lostMerges = new LostMerges(node.self().requireSite(), new MergeCalls(node));
-    Reporter reporter = new Reporter(replica, state, ledger, lostMerges);
+    var check = new VerdictCheck(replica, state);
+    Reporter reporter = new Reporter(replica, state, ledger, lostMerges, check);
     Siblings siblings = new Siblings(node, replica, state, reporter);
     SiteLog log = new SiteLog(replica, siblings, ledger);
 
@@ -118,7 +120,7 @@ public final class SiteNode implements AutoCloseable {
             settings.store(),
             settings.memory(),
             largeWork);
-    views = new ReplicaViews(replica, state);
+    views = new ReplicaViews(replica, state, check);
 
     siblings.serve();
     writer.serve();
@@ -152,7 +154,9 @@ public final class SiteNode implements AutoCloseable {
         keeper::keepIfLeading,
         patientEraser::isDone);
     AuditRoutes.serve(node, ledgerClient.audit());
-    ledgerClient.showHoldings(this::holdings, reporter::holds);
+    // Entries that were applied otherwise are as good as lost, so an admin may give them up.
+    ledgerClient.showHoldings(
+        this::holdings, (position, hash) -> check.holds(position, hash) && !check.objects());
     ledgerClient.testify(this::testimony, replica::seating);
     SiteStatus status =
         new SiteStatus(
@@ -160,7 +164,7 @@ public final class SiteNode implements AutoCloseable {
             state,
             reporter,
             memory,
-            new SiteProbe(node, replica, ledger, views, state),
+            new SiteProbe(node, replica, ledger, views, state, check),
             unclear,
             chores);
     node.reportStatus(() -> outflow.addTo(status.get()));
@@ -176,6 +180,7 @@ public final class SiteNode implements AutoCloseable {
         List.of(
             new Chore("leader-chores", LEADER_CHORE_PAUSE, leaderChores::tidy),
             new Chore("floor", LEADER_CHORE_PAUSE, ledgerClient::learnFloor),
+            new Chore("verdicts", CHORE_PAUSE, new VerdictWatch(replica, ledger, check)::tidy),
             new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
             new Chore("withdrawals", LEADER_CHORE_PAUSE, keeper::tidy),
             new Chore("merges", LEADER_CHORE_PAUSE, merges::tidy),

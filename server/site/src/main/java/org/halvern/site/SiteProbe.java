@@ -22,6 +22,7 @@ import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
+import org.halvern.site.state.VerdictCheck;
 import org.halvern.storage.StoreView;
 
 /**
@@ -39,11 +40,18 @@ final class SiteProbe {
   private final SiteLedger ledger;
   private final SiteViews views;
   private final SiteState state;
+  private final VerdictCheck check;
   private final Probe probe = new Probe(this::takeSteps);
   private volatile long latestEventTime = -Times.FOREVER;
 
   SiteProbe(
-      NodeContext node, Replica replica, SiteLedger ledger, SiteViews views, SiteState state) {
+      NodeContext node,
+      Replica replica,
+      SiteLedger ledger,
+      SiteViews views,
+      SiteState state,
+      VerdictCheck check) {
+    this.check = check;
     this.state = state;
     this.node = node;
     this.replica = replica;
@@ -64,6 +72,10 @@ final class SiteProbe {
 
   private void takeSteps(Deadline deadline) {
     Standing standing = Probe.fromLedger(ledger.standing(), deadline);
+    check.compare(standing);
+    if (replica.standsAside()) {
+      return; // The replica says why.
+    }
     SiteVersion newest = SiteLedger.floorOf(standing);
     reachLeader(deadline);
     try (StoreView view = views.open(newest, deadline.left())) {

@@ -782,7 +782,12 @@ paths:
       summary: The site's live events at a snapshot.
       tags: [site]
       security: [{token: ["export:SITE"]}]
-      parameters: [{name: snapshot, in: query, schema: {$ref: "#/components/schemas/SnapshotId"}}]
+      parameters:
+        - {name: snapshot, in: query, schema: {$ref: "#/components/schemas/SnapshotId"}}
+        - name: node
+          in: query
+          description: In place of a snapshot, whatever this replica holds, even if its contents differ. Any other answers 503.
+          schema: {type: string}
       responses:
         "200":
           description: An event file, or the binary stream if Accept asks for it.

@@ -35,6 +35,11 @@ public final class SitePatients {
     }
   }
 
+  /** See {@link RangeLists.View#order}. */
+  public long orderOf(int patientCount) {
+    return ordinals.view(patientCount).order();
+  }
+
   synchronized Scope scope(Request request) {
     RangeLists.View view = ordinals.view(request.patientCount());
     Objects.checkFromToIndex(request.fromRange(), request.toRange(), Ranges.COUNT);

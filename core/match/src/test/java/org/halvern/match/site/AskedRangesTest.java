@@ -79,7 +79,7 @@ class AskedRangesTest {
               Sets.write(ranks, 0, ranks.length, counts[range], out);
               Sets.write(alone, ranks.length, out);
             });
-    var view = new RangeLists.View(PATIENTS, rangeOf, lists, counts);
+    var view = new RangeLists.View(PATIENTS, rangeOf, lists, counts, 0);
     var scope = new Scope(view, new RankRuns.Builder().build(), 0, RANGES, Bits.all(PATIENTS));
     return new AskedRanges(new Sections(question, RANGES), scope, firstRange, RANGES, false);
   }

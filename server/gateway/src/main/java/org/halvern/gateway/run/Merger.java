@@ -31,6 +31,7 @@ import org.halvern.match.merge.Sites;
 import org.halvern.match.merge.Strategy;
 import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.Workers;
+import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Withdrawals;
@@ -182,7 +183,7 @@ public final class Merger {
           of.plan(),
           of.snapshot(),
           of.directory().join(),
-          new Replicas(of.snapshot()),
+          new Replicas(of.snapshot(), of.directory().join()),
           this,
           CHOOSER,
           System::nanoTime);
@@ -222,9 +223,11 @@ public final class Merger {
      */
     private final class Replicas implements Sites {
       private final Snapshot snapshot;
+      private final Directory directory;
       private final Map<String, NodeConfig> lastAnswered = new ConcurrentHashMap<>();
 
-      Replicas(Snapshot snapshot) {
+      Replicas(Snapshot snapshot, Directory directory) {
+        this.directory = directory;
         this.snapshot = snapshot;
       }
 
@@ -238,6 +241,7 @@ public final class Merger {
         Map<String, Served> replies =
             round(
                 snapshot,
+                directory,
                 requests,
                 (site, replica) ->
                     replica.equals(lastAnswered.get(site))
@@ -250,6 +254,7 @@ public final class Merger {
 
     private Map<String, Served> round(
         Snapshot snapshot,
+        Directory directory,
         Map<String, Slice> requests,
         BiFunction<String, NodeConfig, Slice> sent) {
       long bytes = requests.values().stream().mapToLong(Slice::size).sum();
@@ -261,7 +266,13 @@ public final class Merger {
               requests.keySet(),
               bytes,
               (replica, call, progress) ->
-                  call(snapshot, replica, call, sent.apply(call.site(), replica), progress));
+                  call(
+                      snapshot,
+                      directory,
+                      replica,
+                      call,
+                      sent.apply(call.site(), replica),
+                      progress));
       var _ = findings.whenComplete((_, _) -> round.cancel(false));
       Map<String, Served> replies = round.join();
       if (quick.passed()) {
@@ -272,6 +283,7 @@ public final class Merger {
 
     private CompletableFuture<Served> call(
         Snapshot snapshot,
+        Directory directory,
         NodeConfig replica,
         Rounds.Call call,
         Slice request,
@@ -283,6 +295,7 @@ public final class Merger {
               .setSite(call.site())
               .setAudit(setting.audit())
               .setVersion(SiteCalls.encode(requireNonNull(snapshot.sites().get(call.site()))))
+              .setPatientOrder(requireNonNull(directory.sites().get(call.site())).order())
               .setPatienceMillis(
                   call.hasAlternative() ? FIRST_VERSION_WAIT_MILLIS : LATER_VERSION_WAIT_MILLIS)
               .setAgeMicros(NANOSECONDS.toMicros(call.priority().ageNanos()))

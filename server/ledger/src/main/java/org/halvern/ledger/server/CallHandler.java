@@ -105,7 +105,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   }
 
   private void requireServing() {
-    if (!replica.isServing() || !machine.isFounded() || reviewer.isDue()) {
+    if (!replica.isServing() || replica.standsAside() || !machine.isFounded() || reviewer.isDue()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "it is starting or catching up");
     }
   }

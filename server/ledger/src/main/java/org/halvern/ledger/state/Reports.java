@@ -34,6 +34,9 @@ record Reports(
       return;
     }
     long gain = report.getPoint().getPosition() - site.point.getPosition();
+    if (gain > 0 || (gain == 0 && site.verdicts == 0)) {
+      site.verdicts = report.getVerdicts();
+    }
     if (gain < 0 || (gain == 0 && !site.behind)) {
       return;
     }
@@ -132,6 +135,7 @@ record Reports(
 
   private void goBack(Site site, Point point, int losses) {
     site.point = point;
+    site.verdicts = 0;
     site.losses = losses;
     chain.noteLoss(site);
     site.lossPending = true;

@@ -36,6 +36,9 @@ final class Site {
   /** The furthest that the site has reported, if only in part. No replica leads without it. */
   Point point;
 
+  /** See {@code Standing.verdicts}. */
+  long verdicts;
+
   Version version;
 
   /** How many of the site's names and notes are here. */
@@ -124,6 +127,7 @@ final class Site {
     version = standing.getVersion();
     name = version.getSite();
     point = standing.hasFloor() ? standing.getFloor() : version.getPoint();
+    verdicts = standing.getVerdicts();
     standing.getOutcomesList().forEach(parts::put);
     stored.getUntoldList().forEach(outcome -> untold.put(outcome.getCorrectionId(), outcome));
     patientCount = standing.getPatientCount();
@@ -181,6 +185,7 @@ final class Site {
             .setPatientCount(patientCount)
             .setRowsChanged(report.getRowsChanged())
             .setHistory(history)
+            .setVerdicts(verdicts)
             .build();
   }
 
@@ -372,6 +377,7 @@ final class Site {
         .setRecoverySteps(recoverySteps)
         .setLinking(linking)
         .setFloor(point)
+        .setVerdicts(verdicts)
         .addAllReplicas(replicas)
         .setPatientCount(patientCount)
         .setNoteCount(noteCount)

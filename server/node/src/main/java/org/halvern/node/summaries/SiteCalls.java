@@ -66,6 +66,7 @@ public final class SiteCalls {
         .setRowsChanged(version.rowsChanged())
         .setHistory(version.history())
         .setUnknown(version.unknown())
+        .setVerdicts(version.verdicts())
         .build();
   }
 
@@ -79,6 +80,7 @@ public final class SiteCalls {
         version.getPatientCount(),
         version.getRowsChanged(),
         version.getHistory(),
-        version.getUnknown());
+        version.getUnknown(),
+        version.getVerdicts());
   }
 }

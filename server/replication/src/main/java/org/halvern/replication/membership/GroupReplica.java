@@ -44,6 +44,8 @@ public final class GroupReplica implements Replica {
   /** The term in which this replica was last seen to lead; -1 if it was seen not to. */
   private long announcedTerm = -1;
 
+  private boolean replicasDiffer;
+
   public GroupReplica(ReplicaContext context) {
     this.context = context;
     RaftFolder raftFolder = RaftFolder.in(context.folder());
@@ -139,6 +141,16 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public boolean standsAside() {
+    return context.divergence().isKnown();
+  }
+
+  @Override
+  public void setObjection(Optional<String> reason) {
+    context.divergence().setObjection(reason);
+  }
+
+  @Override
   public Optional<String> leaderNode() {
     return supervisor.member().flatMap(RatisMember::leaderNode);
   }
@@ -205,6 +217,7 @@ public final class GroupReplica implements Replica {
   }
 
   private Backup takeBackup(Path backup) {
+    context.divergence().requireNone();
     try {
       if (!isServing()) {
         throw new IOException(context.peers().self() + " is not serving");
@@ -264,6 +277,7 @@ public final class GroupReplica implements Replica {
 
   private void afterEachStep() {
     announceLeadership();
+    saveStateOnceReplicasDiffer();
     try {
       if (!hasSwitched()) {
         context.formatSwitch().checkPeriodically(seating().nodes());
@@ -271,6 +285,15 @@ public final class GroupReplica implements Replica {
     } catch (RuntimeException e) {
       LOG.error("could not ask which release the group runs", e);
     }
+  }
+
+  /** A replay may give other verdicts, so a restart or a copy must start from the present state. */
+  private void saveStateOnceReplicasDiffer() {
+    boolean differ = context.digests().knowsOfDifference();
+    if (differ && !replicasDiffer) {
+      checkpointer.requestCheckpoint();
+    }
+    replicasDiffer = differ;
   }
 
   private void announceLeadership() {

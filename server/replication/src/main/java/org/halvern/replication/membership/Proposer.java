@@ -113,6 +113,8 @@ final class Proposer {
 
   /** Gives up on a leader as soon as it is replaced, since a paused one never answers. */
   <R> R callLeader(LeaderCall<R> call, Deadline deadline, BooleanSupplier giveUp) {
+    // What it would propose may rest on its own contents, or on its own numbers of patients.
+    context.divergence().requireNone();
     String obstacle;
     do {
       Optional<String> leader = leader();

@@ -56,6 +56,7 @@ record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obst
             starter.member().flatMap(member -> member.floorGate().problem()),
             removedSeats().filter(_ -> state == SERVING),
             context.space().problem(),
+            context.divergence().problem(),
             context.digests().problem(),
             context.provenance().asideProblem())
         .flatMap(Optional::stream)

@@ -57,6 +57,7 @@ final class Appender extends LogAppenderBase {
   private final Deadline firstAnswerDue = Deadline.after(Timing.ELECTION_TIMEOUT);
   private volatile Deadline silentAt = Deadline.now();
   private volatile boolean lowOnDisk;
+  private volatile boolean standsAside;
   private volatile boolean cannotCall;
   private volatile Deadline slowAt = Deadline.after(LeaderLatency.SLOW_SPELL);
   private boolean forgot;
@@ -91,9 +92,14 @@ final class Appender extends LogAppenderBase {
   /** Whether the follower could take over as leader. */
   boolean isFit() {
     return !lowOnDisk
+        && !standsAside
         && !getLeaderState().isFollowerBootstrapping(getFollower())
         && isAnswering()
         && counts();
+  }
+
+  boolean standsAside() {
+    return standsAside;
   }
 
   /** Whether the follower answers, but says that its own calls to this leader are lost. */
@@ -364,6 +370,7 @@ final class Appender extends LogAppenderBase {
             || raft.getFollowerCommit() >= getRaftLog().getNextIndex()
             || member.context().applier().progress().history().contradicts(applied);
     lowOnDisk = state.getLowOnDisk();
+    standsAside = state.getStandsAside();
     cannotCall = state.getCannotCall();
     appliedIndex = state.getAppliedIndex();
     noteAnswer();

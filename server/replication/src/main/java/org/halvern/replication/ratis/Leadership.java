@@ -84,6 +84,10 @@ public final class Leadership {
 
   /** Whether it may take proposals: most of the configured nodes must have seats. */
   public boolean isLeading() {
+    return canCommit() && !context.divergence().isKnown();
+  }
+
+  private boolean canCommit() {
     return isVerified() && hasEnoughSeats();
   }
 
@@ -145,7 +149,8 @@ public final class Leadership {
     if (isVerified()) {
       seats.dropRemovedNodes();
     }
-    if (isLeading() && !context.space().isLow() && context.digests().takeDue()) {
+    boolean anyStandsAside = member.appenders().values().stream().anyMatch(Appender::standsAside);
+    if (canCommit() && !context.space().isLow() && context.digests().takeDue(anyStandsAside)) {
       Command barrier = Command.newBuilder().setBarrier(true).setTakeDigest(true).build();
       var _ =
           CompletableFuture.runAsync(
@@ -161,7 +166,7 @@ public final class Leadership {
         diskHungAt.passed()
             && member.appenders().values().stream()
                 .anyMatch(appender -> appender.getFollower().getMatchIndex() > flushed);
-    if (hung || context.space().isLow()) {
+    if (hung || context.space().isLow() || context.divergence().isKnown()) {
       successor().ifPresent(successor -> Waits.done(transferTo(successor), ADMIN_TIMEOUT));
     } else if (nextYieldOutOfReach.passed() && isOutOfReach()) {
       LOG.warn("{} hands over, since most of its group cannot call it", member.id());

@@ -203,6 +203,7 @@ public final class RaftInbox {
             .setAppliedIndex(context.applier().progress().last().index())
             .setStalled(stalled)
             .setCannotCall(wayToLeader.isBrokenTo(nodeOf(request.getServerRequest())))
+            .setStandsAside(context.divergence().isKnown())
             .setLowOnDisk(context.space().isLow());
     return reply(raft.toByteArray()).setAppend(state).build();
   }

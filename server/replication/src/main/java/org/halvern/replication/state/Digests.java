@@ -29,21 +29,24 @@ public final class Digests {
   private static final Logger LOG = LoggerFactory.getLogger(Digests.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** Only another round shows that an admin has mended a difference. */
+  private static final Duration PERIOD_WHILE_DIFFERING = Duration.ofMinutes(5);
+
   private final Peers peers;
-  private final Provenance provenance;
-  private final SupervisorSignals signals;
+  private final Divergence divergence;
   private final Duration period;
   private final AtomicBoolean computing = new AtomicBoolean();
 
   /** The newest of each node, this one too. */
   private final Map<String, DigestAt> newest = new HashMap<>();
 
+  private boolean hasFollowerAside;
   private Deadline due;
+  private Deadline dueWhileDiffering = Deadline.now();
 
-  Digests(Peers peers, Provenance provenance, SupervisorSignals signals, Duration period) {
+  Digests(Peers peers, Divergence divergence, Duration period) {
     this.peers = peers;
-    this.provenance = provenance;
-    this.signals = signals;
+    this.divergence = divergence;
     this.period = period;
     // Groups that start together should not all read their disks together.
     this.due =
@@ -51,12 +54,26 @@ public final class Digests {
   }
 
   /** Whether the leader should log the barrier now. */
-  public synchronized boolean takeDue() {
-    boolean isDue = due.passed() && !peers.others().isEmpty();
+  public synchronized boolean takeDue(boolean anyFollowerStandsAside) {
+    hasFollowerAside = anyFollowerStandsAside;
+    boolean isDue =
+        (due.passed() || (knowsOfDifference() && dueWhileDiffering.passed()))
+            && !peers.others().isEmpty();
     if (isDue) {
       due = Deadline.after(period);
+      dueWhileDiffering = Deadline.after(PERIOD_WHILE_DIFFERING);
     }
     return isDue;
+  }
+
+  /** Between any two replicas, as far as this one has heard. */
+  public synchronized boolean knowsOfDifference() {
+    return hasFollowerAside || divergence.isKnown() || !differing().isEmpty();
+  }
+
+  /** For the end of an upgrade, since the last release may have left the replicas different. */
+  synchronized void compareSoon() {
+    due = Deadline.now();
   }
 
   /** Called between two entries. A round is skipped while the last one is being computed. */
@@ -79,33 +96,42 @@ public final class Digests {
     } else {
       newest.remove(node);
     }
-    List<String> differing = differing();
-    boolean outvoted =
-        differing.size() >= peers.majority()
-            && differing.stream().map(newest::get).distinct().count() == 1;
-    if (outvoted) {
-      newest.clear();
-      provenance.doubtContents();
-      signals.distrust("its contents differ from those of " + differing);
+    if (hasMajority()) {
+      divergence.setDiffersFromGroup(false);
+    } else if (differing().stream().anyMatch(this::gaveTheSameVerdicts)) {
+      divergence.setDiffersFromGroup(true);
     }
-    return newest.getOrDefault(peers.self(), DigestAt.getDefaultInstance());
+    return own();
   }
 
-  /** A difference that no majority settles. */
+  /** Between other verdicts the witness decides, since the few may have acknowledged the writes. */
+  private boolean gaveTheSameVerdicts(String node) {
+    return newest.getOrDefault(node, own()).getVerdicts() == own().getVerdicts();
+  }
+
+  /** A difference for which this replica need not stand aside, or not yet. */
   public synchronized Optional<Problem> problem() {
     List<String> differing = differing();
-    int agreeing = Collections.frequency(newest.values(), newest.get(peers.self()));
-    return differing.isEmpty() || agreeing >= peers.majority()
+    return differing.isEmpty() || hasMajority() || divergence.isKnown()
         ? Optional.empty()
         : Optional.of(
             new Problem(
                 Problem.Cause.DIVERGED,
-                "its contents differ from those of %s, and no majority has shown which are right; keep all of their folders, and report this as a bug"
+                "its contents differ from those of %s. Keep all of their folders; once the ledger runs this release, it stops those that differ from what it was told"
                     .formatted(differing)));
   }
 
+  private DigestAt own() {
+    return newest.getOrDefault(peers.self(), DigestAt.getDefaultInstance());
+  }
+
+  private boolean hasMajority() {
+    return own().getIndex() > 0
+        && Collections.frequency(newest.values(), own()) >= peers.majority();
+  }
+
   private List<String> differing() {
-    DigestAt own = newest.getOrDefault(peers.self(), DigestAt.getDefaultInstance());
+    DigestAt own = own();
     return peers.others().stream()
         .filter(
             node -> {
@@ -121,6 +147,7 @@ public final class Digests {
           DigestAt.newBuilder()
               .setIndex(index)
               .setDigest(frozen.compute())
+              .setVerdicts(frozen.verdicts())
               .setRelease(ThisRelease.NAME)
               .build();
       var _ = hear(peers.self(), own);

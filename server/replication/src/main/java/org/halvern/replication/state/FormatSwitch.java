@@ -27,11 +27,13 @@ public final class FormatSwitch {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Peers peers;
+  private final Runnable onUpgrade;
   private final AtomicBoolean switched = new AtomicBoolean();
   private final Set<String> upgraded = ConcurrentHashMap.newKeySet();
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
 
-  FormatSwitch(Peers peers) {
+  FormatSwitch(Peers peers, Runnable onUpgrade) {
+    this.onUpgrade = onUpgrade;
     this.peers = peers;
     upgraded.add(peers.self());
   }
@@ -62,6 +64,7 @@ public final class FormatSwitch {
     awaited.removeAll(upgraded);
     if (awaited.isEmpty()) {
       flip();
+      onUpgrade.run();
     }
     peers.others().stream().filter(awaited::contains).forEach(this::ask);
   }

@@ -56,14 +56,10 @@ public final class Provenance {
 
   /**
    * Whether no leader can show the folder's files to be superseded: they were too damaged to say
-   * whose they are, or gave other contents than the group's.
+   * whose they are.
    */
   public boolean isInDoubt() {
     return inDoubt;
-  }
-
-  void doubtContents() {
-    inDoubt = true;
   }
 
   /**

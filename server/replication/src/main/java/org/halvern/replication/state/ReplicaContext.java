@@ -32,6 +32,7 @@ public record ReplicaContext(
     CatchUp catchUp,
     Applier applier,
     Digests digests,
+    Divergence divergence,
     FormatSwitch formatSwitch,
     SupervisorSignals signals) {
 
@@ -59,11 +60,12 @@ public record ReplicaContext(
     Provenance provenance = new Provenance(dataFolder);
     Peers peers = new OriginCheck(network, provenance);
     SupervisorSignals signals = new SupervisorSignals();
-    Digests digests = new Digests(peers, provenance, signals, tuning.digestPeriod());
+    Divergence divergence = new Divergence(peers.self(), folder);
+    Digests digests = new Digests(peers, divergence, tuning.digestPeriod());
     FileCopier copier = new FileCopier(peers, space);
     Checkpoints checkpoints = checkpointsIn(folder);
     Attachments attachments = new Attachments(attachmentsIn(folder), peers, copier);
-    FormatSwitch formatSwitch = new FormatSwitch(peers);
+    FormatSwitch formatSwitch = new FormatSwitch(peers, digests::compareSoon);
     return new ReplicaContext(
         new SecureRandom().nextLong(),
         folder,
@@ -78,6 +80,7 @@ public record ReplicaContext(
         new CatchUp(folder.resolve("incoming"), peers, copier, checkpoints),
         new Applier(state, attachments, checkpoints, provenance, digests, formatSwitch),
         digests,
+        divergence,
         formatSwitch,
         signals);
   }

@@ -2,6 +2,8 @@ package org.halvern.replication.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +13,7 @@ import org.halvern.replication.wire.DigestAt;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DigestsOfTwoReleasesTest {
   private record SilentPeers(String self, List<String> group) implements Peers {
@@ -29,18 +32,18 @@ class DigestsOfTwoReleasesTest {
   }
 
   @Test
-  void areNotCompared() {
-    var signals = new SupervisorSignals();
+  void areNotCompared(@TempDir Path folder) throws IOException {
+    var divergence = new Divergence("a", folder);
     var peers = new SilentPeers("a", List.of("a", "b", "c"));
-    var digests = new Digests(peers, /* provenance= */ null, signals, Duration.ofHours(1));
+    var digests = new Digests(peers, divergence, Duration.ofHours(1));
     digests.hear("a", digest(1, ThisRelease.NAME));
-    digests.hear("b", digest(2, ThisRelease.NAME));
-    assertThat(digests.problem()).isPresent();
 
     digests.hear("b", digest(2, "next"));
     assertThat(digests.problem()).isEmpty();
     digests.hear("c", digest(2, "next"));
-    assertThat(signals.distrusted()).isEmpty();
+    assertThat(divergence.isKnown()).isFalse();
+    digests.hear("b", digest(2, ThisRelease.NAME));
+    assertThat(divergence.isKnown()).isTrue();
   }
 
   private static DigestAt digest(long hash, String release) {

@@ -41,7 +41,7 @@ import org.halvern.storage.StoreView;
 /**
  * {@code GET /v1/export}: the site's live events at a snapshot. While the ledger can give none that
  * has all of the site's acknowledged writes, it is what this replica holds, with no snapshot, once
- * its siblings have shown that to be all.
+ * its siblings have shown that to be all. With {@code node}, it is whatever that replica holds.
  */
 public final class ExportRoute {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -79,11 +79,13 @@ public final class ExportRoute {
   }
 
   public void serve() {
-    node.http().get("/v1/export?snapshot", Permission.export(site), this::export);
+    node.http().get("/v1/export?snapshot&node", Permission.export(site), this::export);
   }
 
   private void export(Context request, Principal who) throws IOException {
-    Optional<Snapshot> snapshot = snapshotFor(request, who);
+    boolean isOwn = asksForThisReplica(request);
+    // Asking for a snapshot also records the export.
+    Optional<Snapshot> snapshot = snapshotFor(request, who).filter(_ -> !isOwn);
     // The site's log hears of the end a moment after the newest snapshot has the site again.
     boolean isOfNewestSnapshot = snapshot.isPresent() && request.queryParam("snapshot") == null;
     if (state.contents().isRecovering() && !isOfNewestSnapshot) {
@@ -96,7 +98,7 @@ public final class ExportRoute {
           try (StoreView view =
               snapshot
                   .map(found -> open(found, request))
-                  .orElseGet(() -> openWithoutSnapshot(request))) {
+                  .orElseGet(() -> isOwn ? openOwn(request) : openWithoutSnapshot(request))) {
             StreamedReply.send(
                 request,
                 binary ? EventStream.MEDIA_TYPE : "text/csv; charset=utf-8",
@@ -108,6 +110,26 @@ public final class ExportRoute {
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is damaged; try another");
           }
         });
+  }
+
+  /** Another replica refuses in a way that sends the client on to the one that is named. */
+  private boolean asksForThisReplica(Context request) {
+    String name = request.queryParam("node");
+    if (name == null) {
+      return false;
+    } else if (request.queryParam("snapshot") != null) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "give a snapshot or a node, and not both");
+    } else if (node.cluster().replicas(site).stream().noneMatch(one -> one.name().equals(name))) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "site " + site + " has no replica of that name");
+    } else if (!name.equals(node.self().name())) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "only " + name + " can say what it holds");
+    }
+    return true;
+  }
+
+  private StoreView openOwn(Context request) {
+    nameUnsettled(state.contents().notes().oldestWaiting(Integer.MAX_VALUE), request);
+    return views.openOwn(TIMEOUT);
   }
 
   private StoreView open(Snapshot snapshot, Context request) {

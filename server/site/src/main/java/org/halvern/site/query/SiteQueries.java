@@ -205,12 +205,13 @@ public final class SiteQueries implements AutoCloseable {
     try (StoreView view = open(version, Duration.ofMillis(envelope.getPatienceMillis()))) {
       working.add(call);
       long openingNanos = System.nanoTime() - opening;
+      SitePatients patients = patientsOf(view, version, envelope);
       SummaryReply.Builder reply = SummaryReply.newBuilder();
       int records = RecordCodec.versionOf(Codec.view(envelope.getRequest(), Slice::new));
       // Selectors are also resolved between the job's slices, on this thread.
       Cancellation.run(
           () -> working.isCancelled(call),
-          () -> reply.setReply(match(request, records, version, view, job, revealed)));
+          () -> reply.setReply(match(request, records, version, view, patients, job, revealed)));
       return reply
           .setErasedPatients(views.erasedPatients())
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
@@ -239,15 +240,27 @@ public final class SiteQueries implements AutoCloseable {
     }
   }
 
+  /** Replies name patients by rank, so under another order they would name other people. */
+  private SitePatients patientsOf(StoreView view, SiteVersion version, SummaryCall envelope) {
+    SitePatients patients = ranks.asMap().computeIfAbsent(view.patients(), _ -> new SitePatients());
+    patients.catchUp(version.patientCount(), view.patients()::utf8Of);
+    if (envelope.hasPatientOrder()
+        && envelope.getPatientOrder() != patients.orderOf(version.patientCount())) {
+      views.reportOtherPatients(version);
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE, "the gateway's directory and this replica's patients differ");
+    }
+    return patients;
+  }
+
   private ByteString match(
       Request request,
       int records,
       SiteVersion version,
       StoreView view,
+      SitePatients patients,
       Scheduler.Job job,
       Revealed revealed) {
-    SitePatients patients = ranks.asMap().computeIfAbsent(view.patients(), _ -> new SitePatients());
-    patients.catchUp(version.patientCount(), view.patients()::utf8Of);
     Reply found = matcher.answer(request, version, view, patients, working.watching(job::run));
     revealed.patients = found.patientsNamed(request);
     revealed.instants = found.instants();

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -115,6 +116,9 @@ public final class Contents {
     if (checkpointFormat > Commands.SEVENTH_FORMAT) {
       ambiguous.close();
     }
+    if (facts.verdicts.isEmpty()) {
+      facts.verdicts.startAt(reportable, store.patients().order());
+    }
     keepUnloadedRowsForReplay();
     facts.renewTies(sources);
     publish(mark);
@@ -183,6 +187,11 @@ public final class Contents {
    */
   public SiteReport reportable() {
     return reportable;
+  }
+
+  /** The running hash of the verdicts up to an applied position, unless that is too long ago. */
+  public OptionalLong verdictsAt(long position) {
+    return facts.verdicts.at(position);
   }
 
   /** By the site's own log, which may not have heard of the latest change yet. */
@@ -387,6 +396,11 @@ public final class Contents {
         || beforeLoad
             .map(before -> !before.equals(sources.substance()) || !facts.wereUpgradedBefore(stamp))
             .orElseGet(() -> changesMoreThanTotals(command, stamp))) {
+      if (checkpointFormat > Commands.SEVENTH_FORMAT) {
+        facts.verdicts.extend(after, store.patients().order(), verdicts);
+      } else {
+        facts.verdicts.startAt(after, store.patients().order());
+      }
       reportable = after;
     }
     publish(entry.mark());

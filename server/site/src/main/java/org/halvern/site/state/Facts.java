@@ -28,6 +28,7 @@ final class Facts implements SiteReport.Facts {
   final SiteNotes notes = new SiteNotes();
   final TextUpgrade text;
   final KeptWithdrawals withdrawals;
+  final VerdictHashes verdicts;
 
   /** The unsettled parts by stamp, while entries of the first format are replayed. */
   final Map<Long, CorrectionPart> oldParts;
@@ -43,6 +44,7 @@ final class Facts implements SiteReport.Facts {
     this.patients = patients;
     text = new TextUpgrade(checkpoint);
     withdrawals = new KeptWithdrawals(checkpoint.getWithdrawals());
+    verdicts = new VerdictHashes(checkpoint);
     SiteFacts saved = checkpoint.getFacts();
     oldParts = new ConcurrentHashMap<>(checkpoint.getUnsettledPartsMap());
     for (ByteString note : saved.getNotesList()) {
@@ -130,6 +132,7 @@ final class Facts implements SiteReport.Facts {
 
   void saveTo(SiteCheckpoint.Builder checkpoint) {
     text.saveTo(checkpoint);
+    verdicts.saveTo(checkpoint);
     checkpoint
         .putAllUnsettledParts(oldParts)
         .setWithdrawals(withdrawals.toSaved())
@@ -140,6 +143,11 @@ final class Facts implements SiteReport.Facts {
                 .setUpgradedAt(upgradedAt)
                 .setInheritedPatients(inheritedPatients)
                 .setRowsChanged(rowsChanged));
+  }
+
+  @Override
+  public long verdictsAt(long position) {
+    return verdicts.at(position).orElse(0);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.halvern.model.Background;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Withdrawals;
 import org.halvern.replication.LogEntry;
 import org.halvern.replication.Mark;
@@ -14,6 +15,7 @@ import org.halvern.replication.ReplicatedState;
 import org.halvern.site.proto.Verdicts;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.Deletions;
+import org.halvern.storage.PatientTable;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
 import org.jspecify.annotations.Nullable;
@@ -118,11 +120,14 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
     };
   }
 
-  /** Of the live events, without the parts that wait. */
+  /** Of the live events, without the parts that wait, and of the patients' numbers. */
   @Override
   public Optional<Digest> digest() {
     Background background = contents().store().background();
-    StoreView view = contents().view(contents().newestVersion());
+    SiteVersion version = contents().newestVersion();
+    long verdicts = contents().verdictsAt(version.position()).orElse(0);
+    PatientTable.Frozen patients = contents().store().patients().freeze();
+    StoreView view = contents().view(version);
     return Optional.of(
         new Digest() {
           @Override
@@ -130,9 +135,14 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
             long[] sum = {0};
             return watched(
                 () -> {
-                  background.paced(() -> sum[0] = view.digest()).run();
+                  background.paced(() -> sum[0] = view.digest() + patients.digest()).run();
                   return sum[0];
                 });
+          }
+
+          @Override
+          public long verdicts() {
+            return verdicts;
           }
 
           @Override

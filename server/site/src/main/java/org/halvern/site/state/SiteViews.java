@@ -28,6 +28,12 @@ public interface SiteViews extends StoreCache {
   /** False while the replica starts, rejoins, or holds less than its site has acknowledged. */
   boolean isServing();
 
+  /** Says that the ledger's directory has the version's patients in another order. */
+  void reportOtherPatients(SiteVersion version);
+
+  /** All that this replica holds, even while it stands aside. The caller closes it. */
+  StoreView openOwn(Duration timeout);
+
   /** Whether this replica has passed the version in another history, so that no wait will help. */
   boolean contradicts(SiteVersion version);
 

@@ -23,6 +23,7 @@ import org.halvern.site.proto.Command;
 import org.halvern.site.state.Commands;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.VerdictCheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,14 +47,21 @@ public final class Reporter {
   private final SiteState state;
   private final SiteLedger ledger;
   private final LostMerges lostMerges;
+  private final VerdictCheck check;
   private volatile @Nullable Standing latest;
   private volatile @Nullable Throwable lastFailure;
   private final List<Sent> inFlight = new ArrayList<>();
   private long sentReports;
   private long latestNumber;
 
-  public Reporter(Replica replica, SiteState state, SiteLedger ledger, LostMerges lostMerges) {
+  public Reporter(
+      Replica replica,
+      SiteState state,
+      SiteLedger ledger,
+      LostMerges lostMerges,
+      VerdictCheck check) {
     this.lostMerges = lostMerges;
+    this.check = check;
     this.replica = replica;
     this.state = state;
     this.ledger = ledger;
@@ -98,7 +106,7 @@ public final class Reporter {
 
   private boolean covers(Standing coverage, long position) {
     return coverage.getFloor().getPosition() >= position
-        && holds(coverage.getFloor().getPosition(), coverage.getFloor().getHash());
+        && check.holds(coverage.getFloor().getPosition(), coverage.getFloor().getHash());
   }
 
   /** Makes a report, or joins one in flight. */
@@ -118,11 +126,6 @@ public final class Reporter {
       }
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "another replica reported first");
     }
-  }
-
-  /** The site's {@link SiteLedger.Lineage}. */
-  public boolean holds(long position, long hash) {
-    return replica.holds(new Mark(position, hash));
   }
 
   /** What to tell the operator if the last report failed. */
@@ -210,7 +213,7 @@ public final class Reporter {
   }
 
   private CompletableFuture<Standing> send(SiteReport progress) {
-    return ledger.report(progress.withExpiredBefore(state.contents().expiredBefore()), this::holds);
+    return ledger.report(progress.withExpiredBefore(state.contents().expiredBefore()), check);
   }
 
   private synchronized Standing noteAnswer(long reportNumber, Standing coverage) {

@@ -203,6 +203,7 @@ class SameVerdictsTest implements RandomLog.Group {
       }
       return List.of(
           List.of(report.noteCount(), report.rowsChanged(), contents.reportable().position()),
+          contents.verdictsAt(report.position()).orElseThrow(),
           report.facts().ties(),
           contents.store().patientsWithEvents(-1),
           IntStream.range(0, patients.nextNumber())

@@ -1,0 +1,108 @@
+package org.halvern.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.site.Events.event;
+import static org.halvern.site.TestCluster.LEDGER;
+import static org.halvern.site.TestCluster.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.halvern.model.Event;
+import org.halvern.site.state.Contents;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A replica is made to give one write another verdict than its log does, as a bug would. */
+class ForkedReplicaTest {
+  private static final Event FIRST = event("taken", 1, "p1");
+  private static final Event CLASHING = event("taken", 1, "p2");
+  private static final Event BESIDE = event("beside", 1, "p2");
+  private static final Event LATER = event("later", 1, "p3");
+
+  @TempDir Path root;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theOneThatAcknowledgedServesAndTheMajorityStandsAsideUntilItIsEmptied() throws Exception {
+    String leader = acknowledgeWhatTheLogRefuses(3);
+    List<String> others = cluster.followersOf("a");
+    for (String other : others) {
+      // No status has been asked for yet, so only the version's own hash can stop this.
+      cluster.at(other).export().expect(503);
+      awaitStandingAside(other);
+      assertThat(heldBy(other)).contains("taken").doesNotContain("beside");
+      cluster.at(other).send("GET", "/v1/backup", "").expect(503);
+    }
+    cluster.at(leader).write(LATER).expect(200);
+    assertThat(cluster.at(leader).export().events())
+        .containsExactlyInAnyOrder(CLASHING, BESIDE, LATER);
+    acceptLoss().expect(409);
+
+    for (String other : others) {
+      empty(other);
+      assertThat(cluster.at(other).persistently(NodeClient::export).events())
+          .containsExactlyInAnyOrder(CLASHING, BESIDE, LATER);
+    }
+  }
+
+  @Test
+  void aSiteThatReplaysOtherwiseThanItAcknowledgedWaitsForAnAdmin() throws Exception {
+    String only = acknowledgeWhatTheLogRefuses(1);
+    cluster.stop(only);
+    cluster.start(only);
+
+    awaitStandingAside(only);
+    cluster.at(only).export().expect(503);
+    cluster.at(only).write(LATER).expect(503);
+    assertThat(heldBy(only)).contains("taken").doesNotContain("beside");
+
+    acceptLoss().expect(200);
+    cluster.at(only).persistently(node -> node.write(BESIDE)).expect(200);
+    assertThat(cluster.at(only).persistently(NodeClient::export).events())
+        .containsExactlyInAnyOrder(FIRST, BESIDE);
+  }
+
+  /** Returns the leader. */
+  private String acknowledgeWhatTheLogRefuses(int replicas) throws Exception {
+    cluster = new TestCluster(root, List.of("a"), replicas, TestCluster.SMALL);
+    String leader = cluster.leaderOf("a");
+    cluster.at(leader).persistently(node -> node.write(FIRST)).expect(200);
+    Contents contents = cluster.site(leader).contents();
+    var _ = contents.store().purge(contents.progress().position(), RoaringBitmap.bitmapOf(0));
+    cluster.at(leader).write(CLASHING, BESIDE).expect(200);
+    return leader;
+  }
+
+  private void awaitStandingAside(String node) {
+    eventually(
+        node + " names the way back",
+        () -> cluster.at(node).status().toString().contains("--node " + node));
+    cluster.at(node).send("GET", "/ready", "").expect(503);
+  }
+
+  private String heldBy(String node) {
+    return cluster.at(node).send("GET", "/v1/export?node=" + node, "").expect(200).latin1();
+  }
+
+  private NodeClient.Reply acceptLoss() {
+    return cluster
+        .at(LEDGER)
+        .persistently(node -> node.sendInTurn("POST", "/v1/admin/sites/a/accept-loss", ""));
+  }
+
+  private void empty(String node) throws IOException {
+    cluster.stop(node);
+    Files.move(cluster.dataDir(node), root.resolve("was-" + node));
+    cluster.start(node);
+    cluster.awaitServing(node);
+  }
+}

@@ -44,6 +44,9 @@ public final class KeptMerges {
 
   private volatile ImmutableSet<IdChange> idChanges;
 
+  /** Not saved, since a leader that starts renews the ledger's copy anyway. */
+  private volatile List<Merge> lastParted = List.of();
+
   KeptMerges(List<Merge> saved, List<IdChange> savedIdChanges) {
     idChanges = ImmutableSet.copyOf(savedIdChanges);
     all = ImmutableSet.copyOf(saved);
@@ -55,6 +58,11 @@ public final class KeptMerges {
 
   public Set<IdChange> idChanges() {
     return idChanges;
+  }
+
+  /** Another list after each load that has undone merges; empty if this process has seen none. */
+  public List<Merge> lastParted() {
+    return lastParted;
   }
 
   public static boolean linksRecords(SourceChange change) {
@@ -187,6 +195,9 @@ public final class KeptMerges {
                           ? old.toBuilder().clearFormerSources().build()
                           : old);
       idChanges = Stream.concat(earlier, Stream.of(latest)).collect(ImmutableSet.toImmutableSet());
+    }
+    if (change.getPartedCount() > 0) {
+      lastParted = change.getPartedList();
     }
     if (change.getMergesCount() + change.getPartedCount() > 0) {
       all =

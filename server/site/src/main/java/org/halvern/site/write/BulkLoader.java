@@ -126,7 +126,7 @@ public final class BulkLoader {
       StoreOptions options,
       MemoryLimit limit,
       MemoryBudget largeWork) {
-    this.commits = new LoadCommits(log, state);
+    this.commits = new LoadCommits(log, state, mergeKeeper);
     this.log = log;
     this.state = state;
     this.writer = writer;

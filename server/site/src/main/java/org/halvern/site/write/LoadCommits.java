@@ -35,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Takes a load's files through the log, and words the outcome. */
-record LoadCommits(SiteLog log, SiteState state) {
+record LoadCommits(SiteLog log, SiteState state, MergeKeeper merges) {
   private static final Logger LOG = LoggerFactory.getLogger(LoadCommits.class);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
@@ -251,8 +251,10 @@ record LoadCommits(SiteLog log, SiteState state) {
               + " whether it counted");
     }
     LoadCounts counts = verdict.getCounts();
+    long version = log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)).version();
+    merges.announcePartings(SiteLog.markOf(logged));
     return new LoadReport(
-        log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)).version(),
+        version,
         counts.getEvents(),
         Math.max(0, verdict.getStored() - counts.getPlaceholders()),
         Math.max(0, verdict.getRemoved() - HandOver.count(counts.getStayingMap())),

@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LoadOrder;
@@ -18,6 +20,7 @@ import org.halvern.ledger.wire.PairsAfter;
 import org.halvern.model.Refusal;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
+import org.halvern.replication.Mark;
 import org.halvern.site.proto.IdChange;
 import org.halvern.site.proto.Merge;
 import org.halvern.site.proto.SourceChange;
@@ -53,6 +56,12 @@ public final class MergeKeeper {
   /** Whether the ledger may have the links of a load that was dropped since. */
   private final AtomicBoolean hasListedStaged = new AtomicBoolean();
 
+  /** A site that has some may have stopped just after it had undone its last merge. */
+  private final Supplier<Boolean> beganWithoutResources =
+      Suppliers.memoize(() -> !mayHaveResources());
+
+  private volatile List<Merge> announcedParted = List.of();
+
   public MergeKeeper(
       SiteLog log, SiteState state, WithdrawalKeeper withdrawals, MergeCalls ledger) {
     this.log = log;
@@ -77,14 +86,37 @@ public final class MergeKeeper {
    * For a load that is staged. Any later withdrawal follows its links, even if the site is down.
    */
   void announce(SourceChange change, LoadedMerges merges, ChangedIds ids) {
-    if (KeptMerges.linksRecords(change) && !ledger.haveLinksCopied()) {
-      throw new Refusal(
-          Refusal.Kind.UNAVAILABLE,
-          "the ledger has restarted or was rebuilt, and cannot keep this site's links yet");
+    if (KeptMerges.linksRecords(change)) {
+      requireCopy();
     }
     merges.requireNoneWithdrawnMeanwhile();
     ids.requireNoneWithdrawnMeanwhile(
         () -> log.siblings().cover(log.replica().applied(), Deadline.after(EventWriter.TIMEOUT)));
+  }
+
+  /**
+   * Before a load is acknowledged. No later withdrawal then follows a merge that it has undone,
+   * even if the site is down.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void announcePartings(Mark load) {
+    // This replica may have yet to apply the load.
+    if (!merges().isEmpty()) {
+      log.replica().await(load, EventWriter.TIMEOUT);
+    }
+    List<Merge> parted = state.contents().sources().merges().lastParted();
+    if (!parted.isEmpty() && parted != announcedParted) {
+      requireCopy();
+      announcedParted = parted;
+    }
+  }
+
+  private void requireCopy() {
+    if (!ledger.haveLinksCopied()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "the ledger has restarted or was rebuilt, and cannot keep this site's links yet");
+    }
   }
 
   private Set<ByteString> shownBesideHidden(List<Merge> merges) {
@@ -169,7 +201,8 @@ public final class MergeKeeper {
         copied == null
             && now.merges.isEmpty()
             && now.idChanges.isEmpty()
-            && now.by.getLosses() == 0;
+            && now.by.getLosses() == 0
+            && beganWithoutResources.get();
     if (mayHaveDropped || !(hasNeverLinked || now.equals(copied))) {
       // This equals no state of an enrolled site, so a failure is tried again.
       copied = new Copied(Set.of(), Set.of(), Enrolment.getDefaultInstance());

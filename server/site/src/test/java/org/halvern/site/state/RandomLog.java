@@ -108,14 +108,14 @@ final class RandomLog {
           command.setRefusals(
               RefusalStep.newBuilder()
                   .setLoad(RequestAt.newBuilder().setRequest(request()).setAt(position())));
-      default -> command.setExpireBefore(Math.max(0L, (long) position() - random.nextInt(30)));
+      default -> command.setExpireBefore(Math.max(0, position() - random.nextInt(30)));
     };
   }
 
   private Write write() {
     List<Event> events = new ArrayList<>();
     for (String id : someIds(1 + random.nextInt(2))) {
-      long revision = 1 + random.nextInt(3);
+      long revision = 1L + random.nextInt(3);
       events.add(revision > 1 && oneIn(2) ? Event.retraction(id, revision) : event(id, revision));
     }
     if (oneIn(2)) {
@@ -131,7 +131,7 @@ final class RandomLog {
 
   /** Now and then a copy of an earlier one. */
   private long request() {
-    return 1 + random.nextInt(300);
+    return 1L + random.nextInt(300);
   }
 
   private PartWrite.Builder part() {

@@ -172,7 +172,7 @@ class SameVerdictsTest implements RandomLog.Group {
       var saved =
           SiteCheckpoint.parseFrom(Files.readAllBytes(checkpoint.folder.resolve("site.state")));
       List<StagedLoad> loads = new ArrayList<>(saved.getStagedLoadsList());
-      loads.sort(Comparator.comparing(StagedLoad::getLoadId));
+      loads.sort(Comparator.comparingLong(StagedLoad::getLoadId));
       return saved.toBuilder().clearStagedLoads().addAllStagedLoads(loads).build();
     }
 

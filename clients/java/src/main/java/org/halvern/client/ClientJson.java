@@ -1,6 +1,7 @@
 package org.halvern.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -15,10 +16,13 @@ import org.halvern.model.Event;
 
 /** The JSON of requests and replies. */
 final class ClientJson {
-  /** An index has a field for each of millions of patients, and interning those takes minutes. */
+  /**
+   * An index has a field for each of millions of patients, and interning those takes minutes. A
+   * load's stop is one text, with a line for each of any number of corrections.
+   */
   static final ObjectMapper MAPPER =
       new ObjectMapper(
-          JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
+          JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build());
 
   private ClientJson() {}
 

@@ -32,6 +32,14 @@ class LargeAnswerTest {
   private static final String INSTANT = "2024-01-01T00:00:00Z";
 
   @Test
+  void aLoadsStopIsReadHoweverLongItIs() throws IOException {
+    String stop = "x".repeat(25_000_000);
+    byte[] reply = ("{\"stops\":[\"" + stop + "\"]}").getBytes(UTF_8);
+    JsonNode stops = HttpReply.parse(200, reply).requireWhole().body().path("stops");
+    assertThat(stops.get(0).asText().length()).isEqualTo(stop.length());
+  }
+
+  @Test
   void aPackedAnswerReadsAsItsJsonAndAPartOfItNotAtAll() throws IOException {
     var out = new ByteArrayOutputStream();
     var packed =

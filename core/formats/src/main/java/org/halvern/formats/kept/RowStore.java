@@ -47,6 +47,10 @@ public final class RowStore implements Closeable {
   private static final String SHARED = "\0";
 
   private static final int MOST_RUNS = 12;
+
+  /** Even rows that differ only in their keys and times hardly compress to less. */
+  private static final int FEW_BYTES_PER_ROW = 8;
+
   private static final int OWNERS_A_BATCH = 64;
 
   private final @Nullable SourceFolder folder;
@@ -58,6 +62,7 @@ public final class RowStore implements Closeable {
   private final RowRun own;
   private final Map<String, String> notes;
 
+  private final RowsAtOnce atOnce = new RowsAtOnce(Runtime.getRuntime().maxMemory());
   private final Piles staged = new Piles();
   private final CopyOnWriteArrayList<String> stagedTables = new CopyOnWriteArrayList<>();
 
@@ -213,6 +218,10 @@ public final class RowStore implements Closeable {
 
   /** Once only. The sink is called on many threads. */
   public void forEachStaged(StagedSink sink) throws IOException {
+    forEachStaged(sink, atOnce);
+  }
+
+  void forEachStaged(StagedSink sink, RowsAtOnce room) throws IOException {
     Piles.Sink decoding =
         (owner, piled) -> {
           List<StagedRow> rows = new ArrayList<>(piled.size());
@@ -223,7 +232,20 @@ public final class RowStore implements Closeable {
           }
           sink.accept(owner, rows);
         };
-    Pipeline.onEachWorker("staged", () -> staged.drain(decoding));
+    Piles.Sink inTurn =
+        (owner, piled) ->
+            room.admit(
+                piled.size() + guessRows(earlier, owner), () -> decoding.accept(owner, piled));
+    Pipeline.onEachWorker("staged", () -> staged.drain(inTurn));
+  }
+
+  private long guessRows(List<RowRun> runs, String owner) throws IOException {
+    RowRun run = lastWith(runs, owner);
+    return run == null ? 0 : guessRows(requireNonNull(run.find(owner)));
+  }
+
+  private static long guessRows(Listing listing) {
+    return listing.rowBytes() / FEW_BYTES_PER_ROW;
   }
 
   /** Makes these all of the owner's rows. Many threads may call it, for different owners. */
@@ -281,7 +303,7 @@ public final class RowStore implements Closeable {
             RowRun run = lastWith(current(), owner);
             Listing listing = run == null ? null : run.find(owner);
             if (listing != null && listing.rowBytes() > 0) {
-              sink.accept(owner);
+              atOnce.admit(guessRows(listing), () -> sink.accept(owner));
             }
           }
           return true;

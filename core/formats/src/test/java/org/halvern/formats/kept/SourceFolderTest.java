@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.Test;
@@ -106,6 +109,25 @@ class SourceFolderTest {
     }
     assertThat(lines).hasSize(100);
     assertThat(lines.get("p3")).hasSize(300).isSorted().startsWith(3L, 103L);
+  }
+
+  @Test
+  void historiesThatTheHeapHoldsOnlySinglyTakeTurns() throws IOException {
+    var underWay = new AtomicInteger();
+    Map<String, Integer> together = new ConcurrentHashMap<>();
+    try (RowStore store = RowStore.scratch()) {
+      for (int line = 0; line < 40_000; line++) {
+        store.stage("p" + line % 8, new StagedRow(7, line, row("" + line)));
+      }
+      store.forEachStaged(
+          (owner, _) -> {
+            together.put(owner, underWay.incrementAndGet());
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            underWay.decrementAndGet();
+          },
+          new RowsAtOnce(8 << 20));
+    }
+    assertThat(together.values()).hasSize(8).containsOnly(1);
   }
 
   @Test

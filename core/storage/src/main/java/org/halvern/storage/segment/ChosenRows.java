@@ -24,7 +24,9 @@ final class ChosenRows {
   /** The sorted numbers of the wanted tags' keys. */
   private final int[] keys;
 
-  private final boolean rowsMayHaveKeys;
+  /** The templates of rows' own tags that have one of those keys. */
+  private final BitSet templatesWithKey = new BitSet();
+
   private final IntArrayList pairs = new IntArrayList();
 
   // Of the current series, by their places: the forms that may be chosen, and those that need no
@@ -47,7 +49,11 @@ final class ChosenRows {
                 tag -> details.texts.keysOf(tag).filter(key -> details.texts.key(key).equals(tag)))
             .sorted()
             .toArray();
-    rowsMayHaveKeys = details.rowTags.hasAny(keys);
+    if (details.rowTags.hasAny(keys)) {
+      IntStream.range(0, details.rowTags.templates())
+          .filter(template -> hasKey(details.rowTags, template))
+          .forEach(templatesWithKey::set);
+    }
   }
 
   /**
@@ -82,21 +88,26 @@ final class ChosenRows {
     int first = details.firstForm(series);
     for (int place = 0, count = details.formCount(series); place < count; place++) {
       if (shapesOfSources.get(details.shapeOf(first + place))) {
-        boolean isSure = of.tags().isEmpty() || hasKey(details.formTags, first + place);
+        boolean isSure = of.tags().isEmpty() || formHasKey(first + place);
         sureForms.set(place, isSure);
-        possibleForms.set(place, isSure || rowsMayHaveKeys);
+        possibleForms.set(place, isSure || !templatesWithKey.isEmpty());
       }
     }
   }
 
   private boolean hasSourceAndTag(int row) {
     int place = details.formOf(row);
-    return possibleForms.get(place) && (sureForms.get(place) || hasKey(details.rowTags, row));
+    return possibleForms.get(place) && (sureForms.get(place) || templatesWithKey.get((int) details.rowTags.templateOfItem.get(row)));
   }
 
-  private boolean hasKey(TagLists lists, int item) {
+  private boolean formHasKey(int form) {
+    TagLists lists = details.formTags;
+    return !lists.isEmpty() && hasKey(lists, (int) lists.templateOfItem.get(form));
+  }
+
+  private boolean hasKey(TagLists lists, int template) {
     pairs.elementsCount = 0;
-    lists.addPairs(item, keys, pairs);
+    lists.addTemplate(template, keys, pairs);
     return !pairs.isEmpty();
   }
 }

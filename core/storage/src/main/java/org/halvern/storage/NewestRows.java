@@ -250,6 +250,7 @@ public final class NewestRows implements AutoCloseable {
   }
 
   /** Passes on the ids of some patients' events, stored or waiting. */
+  @Decided
   public void forEachIdOf(RoaringBitmap somePatients, Consumer<String> action) {
     var standing = new StandingRows(pin.state);
     for (Layer layer : pin.state.layers()) {

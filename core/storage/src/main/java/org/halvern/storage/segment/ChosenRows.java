@@ -97,7 +97,9 @@ final class ChosenRows {
 
   private boolean hasSourceAndTag(int row) {
     int place = details.formOf(row);
-    return possibleForms.get(place) && (sureForms.get(place) || templatesWithKey.get((int) details.rowTags.templateOfItem.get(row)));
+    return possibleForms.get(place)
+        && (sureForms.get(place)
+            || templatesWithKey.get((int) details.rowTags.templateOfItem.get(row)));
   }
 
   private boolean formHasKey(int form) {

@@ -473,6 +473,9 @@ public final class Contents {
     Verdict verdict = loads.adopt(stamp, loadId, expiredBefore, writes::verdict);
     facts.renewTies(sources);
     var purge = PurgePatients.newBuilder().setErasedInList(keptOut.id().erased());
+    if (entryFormat > Commands.SEVENTH_FORMAT && !erased.isEmpty()) {
+      purge.setSearchedAt(-1);
+    }
     purge(stamp, purge.addAllPatients(erased).build(), /* takesHolds= */ true);
     return verdict;
   }
@@ -482,10 +485,19 @@ public final class Contents {
     if (purge.getPatientsCount() + purge.getMergedAwayCount() > 0) {
       keepUnloadedRowsForReplay();
     }
-    if (purge.getPatientsCount() > 0) {
-      facts.countChanged(
-          store.purge(stamp, RoaringBitmap.bitmapOf(Ints.toArray(purge.getPatientsList()))));
-      if (takesHolds) {
+    var patients = RoaringBitmap.bitmapOf(Ints.toArray(purge.getPatientsList()));
+    if (purge.hasSearchedAt()) {
+      store.purgeAlso(
+          stamp,
+          stored -> {
+            try (var rows = new ErasedControlRows(stored, patients, withdrawals().list())) {
+              return rows.takenBy(purge, expiredBefore);
+            }
+          });
+    }
+    if (!patients.isEmpty()) {
+      facts.countChanged(store.purge(stamp, patients));
+      if (takesHolds && !purge.hasSearchedAt()) {
         orphans.purge(stamp, expiredBefore);
       }
     }

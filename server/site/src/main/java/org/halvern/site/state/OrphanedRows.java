@@ -1,7 +1,6 @@
 package org.halvern.site.state;
 
 import java.util.function.Consumer;
-import org.halvern.formats.source.ControlRow;
 import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.storage.EventStore;
@@ -10,8 +9,8 @@ import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.SourceRows;
 
 /**
- * Takes the holders' rows and former values whose events are gone, after a purge. They would speak
- * of the next event with such an id.
+ * The rule by which a purge of release 0.5 or 0.6 takes holders' rows and former values: all go
+ * whose events are gone. Later purges take the {@link ErasedControlRows}.
  *
  * <p>Looking all of them up takes long on an old site, and release 0.6 then logged the same purge
  * again and again. So a search is skipped where it is sure to find nothing, which changes no
@@ -44,12 +43,8 @@ final class OrphanedRows {
     try (NewestRows.Finder finder = stored.new Finder()) {
       Consumer<Row> check =
           row ->
-              ControlRow.in(row.event())
-                  .filter(
-                      _ ->
-                          Hold.mayBeOne(row.event().details())
-                              || FormerValue.isIn(row.event().details()))
-                  .filter(of -> finder.findWithWaiting(of.id()).isEmpty())
+              ErasedControlRows.eventIdOf(row)
+                  .filter(id -> finder.findWithWaiting(id).isEmpty())
                   .ifPresent(_ -> found.add(row));
       stored.scanBornAfter(
           bornAfter,

@@ -2,6 +2,7 @@ package org.halvern.site.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +17,9 @@ import org.halvern.site.proto.MergedAway;
 import org.halvern.site.proto.PurgePatients;
 import org.halvern.site.proto.WithdrawalsState;
 import org.halvern.site.state.Contents;
+import org.halvern.site.state.ErasedControlRows;
 import org.halvern.site.state.SiteState;
+import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientTable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -31,6 +34,7 @@ public final class PatientEraser {
   private static final int REST_PER_WORK = 10;
 
   private static final Duration LEAST_REST = Duration.ofSeconds(10);
+  private static final int CONTROL_ROWS_PER_ENTRY = 10_000;
 
   private final SiteLog log;
   private final SiteState state;
@@ -81,6 +85,10 @@ public final class PatientEraser {
             .sources()
             .merges()
             .intoErased(keeper.site(), contents.store(), contents.sources().all(), list);
+    PurgePatients.Builder purge = PurgePatients.newBuilder();
+    if (!patients.isEmpty() && log.replica().hasSwitched()) {
+      listControlRows(purge.setSearchedAt(through), contents, patients, list);
+    }
     if (contents.isReplaced()) {
       // The numbers may be those of another history.
       return;
@@ -88,7 +96,7 @@ public final class PatientEraser {
     log.apply(
         Command.newBuilder()
             .setPurge(
-                PurgePatients.newBuilder()
+                purge
                     .addAllPatients(patients)
                     .addAllMergedAway(mergedAway)
                     .setErasedInList(list.id().erased())
@@ -99,6 +107,22 @@ public final class PatientEraser {
       if (toErase(table, list).isEmpty()) {
         log.apply(Command.newBuilder().setScrubbedThrough(through));
       }
+    }
+  }
+
+  /** Those that do not fit the purge's own entry go ahead of it. */
+  private void listControlRows(
+      PurgePatients.Builder purge, Contents contents, List<Integer> patients, Withdrawals list) {
+    try (NewestRows stored = contents.store().newestRows();
+        var rows =
+            new ErasedControlRows(stored, RoaringBitmap.bitmapOf(Ints.toArray(patients)), list)) {
+      rows.search(
+          id -> {
+            if (purge.addControlRows(id).getControlRowsCount() == CONTROL_ROWS_PER_ENTRY) {
+              log.apply(Command.newBuilder().setPurge(purge));
+              purge.clearControlRows();
+            }
+          });
     }
   }
 

@@ -10,6 +10,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.formats.source.FormerValue;
 import org.halvern.formats.source.Hold;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -23,6 +25,7 @@ import org.halvern.storage.StoreOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** What applying an entry costs. The heap that it allocates stands for its work, with no clock. */
 class BoundedEntriesTest extends AppliedEntries {
@@ -50,7 +53,7 @@ class BoundedEntriesTest extends AppliedEntries {
   void theRepeatsOfAPurgeThatAStuckSiteLoggedAreQuick() throws IOException {
     List<Event> events = events(20_000, 1, "lab");
     load(events);
-    load(events.stream().map(event -> Hold.of(event.with(Details.NONE))).toList());
+    load(events.stream().map(BoundedEntriesTest::holdOf).toList());
     Command.Builder purge = purgeOf("p1");
     long first = bytesFor(OF_LAST_RELEASE, purge);
     apply(OF_LAST_RELEASE, purge);
@@ -76,6 +79,59 @@ class BoundedEntriesTest extends AppliedEntries {
     apply(OF_LAST_RELEASE, purge);
 
     assertThat(isStored(Hold.of(event("e2", 1, "p2")))).isFalse();
+  }
+
+  @Test
+  void aPurgeTakesTheRowsThatItsLeaderFoundAndThoseSinceAndReadsNoOthers() throws IOException {
+    List<Event> events = events(50_000, 1, "lab");
+    load(events);
+    // Of the patient's events, the first is corrected, the second goes to another after the search,
+    // and the third is held only then.
+    Event corrected = events.get(1);
+    Event moved = events.get(101);
+    Event late = events.get(201);
+    load(events.stream().filter(row -> !row.equals(late)).map(BoundedEntriesTest::holdOf).toList());
+    Event former = FormerValue.rowFor(FormerValue.rowIdOf("e301", "value", "1"), "lab");
+    Event ofLeftEvent = FormerValue.rowFor(FormerValue.rowIdOf("left", "value", "1"), "lab");
+    Event ofAnother = FormerValue.rowFor(FormerValue.rowIdOf("e2", "value", "1"), "lab");
+    load(List.of(former, ofLeftEvent, ofAnother, event(corrected.id(), 2, "p1")));
+    PurgePatients.Builder purge = purgeOf("p1").getPurge().toBuilder().setSearchedAt(position);
+    try (NewestRows stored = state.contents().store().newestRows();
+        var rows =
+            new ErasedControlRows(
+                stored,
+                RoaringBitmap.bitmapOf(purge.getPatients(0)),
+                state.contents().withdrawals().list())) {
+      rows.search(purge::addControlRows);
+    }
+    load(List.of(holdOf(late), event(moved.id(), 2, "p2")));
+
+    long bytes = bytesFor(Commands.FORMAT, Command.newBuilder().setPurge(purge));
+
+    assertThat(bytes).isLessThan(30L << 20);
+    assertThat(List.of(events.get(301), holdOf(events.get(301)), holdOf(late), former, ofLeftEvent))
+        .noneMatch(this::isStored);
+    assertThat(List.of(holdOf(corrected), holdOf(moved), holdOf(events.get(2)), ofAnother))
+        .allMatch(this::isStored);
+  }
+
+  @Test
+  void aSealedLoadTakesTheHoldsOfAPatientWhoWasErasedMeanwhile() throws IOException {
+    List<Event> events = events(3, 1, "lab");
+    stage(
+        7,
+        Stream.concat(events.stream(), events.stream().map(BoundedEntriesTest::holdOf)).toList());
+    apply(hold(1, true));
+    var _ = purgeOf("p1");
+
+    assertThat(adopt(7).hasStored()).isTrue();
+
+    assertThat(events).map(row -> isStored(holdOf(row))).containsExactly(true, false, true);
+  }
+
+  /** As a write over HTTP leaves it. */
+  private static Event holdOf(Event event) {
+    return Hold.of(event.with(Details.NONE));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.halvern.ledger.wire.Outcome.State.DROPPED;
 import static org.halvern.ledger.wire.Outcome.State.RELEASED;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,7 +40,9 @@ import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Write;
 import org.halvern.site.proto.Writes;
 import org.halvern.storage.BulkWriter;
+import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientTable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Makes up a site's log of every kind of entry. It has so few ids, patients and sources that most
@@ -257,10 +260,15 @@ final class RandomLog {
       commit(Command.newBuilder().setWithdrawals(ByteString.copyFrom(piece)));
     }
     successors[place]++;
-    commit(
-        Command.newBuilder()
-            .setPurge(
-                PurgePatients.newBuilder().addAllPatients(numberOf(name)).setThrough(position())));
+    var purge = PurgePatients.newBuilder().addAllPatients(numberOf(name)).setThrough(position());
+    if (place % 2 == 0) {
+      var patients = RoaringBitmap.bitmapOf(Ints.toArray(numberOf(name)));
+      try (NewestRows stored = contents().store().newestRows();
+          var rows = new ErasedControlRows(stored, patients, contents().withdrawals().list())) {
+        rows.search(purge.setSearchedAt(position())::addControlRows);
+      }
+    }
+    commit(Command.newBuilder().setPurge(purge));
   }
 
   /** As for a record that was merged into an erased patient, and keeps its name. */

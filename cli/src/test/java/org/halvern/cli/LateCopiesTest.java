@@ -58,8 +58,15 @@ class LateCopiesTest {
     URI replica = CLUSTER.config().url(CLUSTER.node("a-1"));
     try (var socket = new Socket(replica.getHost(), replica.getPort())) {
       String head =
-          ("POST /v1/loads HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k4\r\n"
-                  + "Content-Type: %s\r\nContent-Length: %d\r\n\r\n")
+          """
+          POST /v1/loads HTTP/1.1\r
+          Host: a\r
+          Authorization: Bearer %s\r
+          Idempotency-Key: k4\r
+          Content-Type: %s\r
+          Content-Length: %d\r
+          \r
+          """
               .formatted(CLUSTER.directory().readAdminToken(), EventStream.MEDIA_TYPE, file.length);
       socket.getOutputStream().write(head.getBytes(UTF_8));
       socket.getOutputStream().write(file, 0, file.length / 2);

@@ -377,8 +377,9 @@ class StudiesTest {
     run(researcher, "definitions save", "wrong", "(\"LAB:*\" > 7 \"kg\")" + home).succeeded();
     String counter = token("blurred-planner", "--role=counts,sites");
     String id = run(counter, "query --json", "SAVED \"open@1\"").json().at("/snapshot/id").asText();
-    String roles = "--role=recruit:a:open@1:%1$s,recruit:b:open@1:%1$s,recruit:a:wrong@1:%1$s";
-    String nurse = token("second-nurse", roles.formatted(id));
+    String roles =
+        "--role=recruit:a:open@1:%1$s,recruit:b:open@1:%1$s,recruit:a:wrong@1:%1$s".formatted(id);
+    String nurse = token("second-nurse", roles);
     String snapshot = "--snapshot=" + id;
 
     assertThat(run(nurse, "recruit --site=a", snapshot, "open@1").succeeded().out().lines())

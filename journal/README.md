@@ -129,7 +129,8 @@ Each file records one decision or measurement: the problem, the options with the
 - [witnessing-before-acting](witnessing-before-acting.md): New sites and definitions need witnesses first, and audit numbers jump.
 - [ending-a-wait](ending-a-wait.md): `stop-waiting` gives consent without retiring a site.
 - [pacts-of-the-ledger](pacts-of-the-ledger.md): A way to elect without every hospital. It lost an entry, and is not in the product. **Superseded** by [four-of-five](four-of-five.md).
-- [four-of-five](four-of-five.md): Four of five ledger nodes elect after a restart.
+- [four-of-five](four-of-five.md): Four of five ledger nodes elect after a restart. **Changed by** [what-protects-each-command](what-protects-each-command.md).
+- [what-protects-each-command](what-protects-each-command.md): One ledger disk that goes back undoes no act, and the model has sites.
 - [after-a-second-rebuild](after-a-second-rebuild.md): What a later rebuild must still know.
 - [three-rare-losses-of-the-ledger](three-rare-losses-of-the-ledger.md): Snapshots from a time of doubt, two rebuilds in one epoch, and an old `cluster.yaml`.
 - [turns-of-an-admin](turns-of-an-admin.md): A late request of an admin cannot overrule a later one.

@@ -295,12 +295,8 @@ public final class Model {
       requireKept(s, leader, committed);
       acknowledge(s, leader, committed);
     }
-    if (options.contains("one-round")) {
+    if (options.contains("spare")) {
       acknowledge(s, leader, prefix(log, heldBy(s, leader, MAJORITY + 1)));
-    } else if (options.contains("spare")
-        && IntStream.range(0, NODES).filter(n -> holds(get(s, n, LOG), committed)).count()
-            > MAJORITY) {
-      acknowledge(s, leader, committed);
     }
     if (s[TOLD] >> 4 == get(s, leader, WON) && length(committed) > (s[TOLD] & 15)) {
       acknowledge(s, leader, s[MARK]);

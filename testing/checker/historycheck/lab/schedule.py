@@ -88,7 +88,7 @@ def traps(seed: int, family: list[str], count: int, kinds: list[str] | None, sit
                 return replace(planned, group=group)
             case "narrow-link" | "lost-large-packets":
                 return replace(planned, group=site)
-            case "hub-restart" | "spent-token":
+            case "hub-restart" | "spent-token" | "forgotten-acts":
                 return planned
             case "hidden-ledger-damage" | "nearly-full-disks":
                 return replace(planned, group="ledger")

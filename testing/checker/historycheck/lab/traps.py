@@ -10,6 +10,7 @@ from zipfile import ZipFile
 
 from ..eventfile import temporary_file
 from ..history import Finding
+from .forgotten_acts import forget_acts
 from .hidden import AT_A_GATEWAY, AT_A_LEADER
 from .repeats import repeat_changes
 from .scene import Kind, Scene
@@ -119,6 +120,7 @@ TRAPS = {
     "passing-errors": Kind(_passing_errors, "gray", 0, "strace", needs_state=True),
     "hidden-ledger-damage": Kind(_hidden_ledger_damage, "gray", 0, needs_state=True),
     "late-copies": Kind(_late_copies, "none", 0),
+    "forgotten-acts": Kind(forget_acts, "gray", 0, "disk images and nftables", needs_state=True),
     **AT_A_GATEWAY,
     **AT_A_LEADER,
 }

@@ -59,7 +59,7 @@ class Admin:
 
     def revoke_before_a_copy(self, late: LateActs, random: Random) -> None:
         """The request that makes a token comes again after its revocation, or only then."""
-        token, grant = _new_token("counts")
+        token, grant = new_token("counts")
         late.send(making := Copy("PUT", _path(token), grant), random)
 
         def opens() -> bool | None:
@@ -70,7 +70,7 @@ class Admin:
             making.shows = opens
 
     def issue(self, role: str, random: Random, queries_per_day: int = 0) -> str | None:
-        token, grant = _new_token(role)
+        token, grant = new_token(role)
         grant |= {"queriesPerDay": queries_per_day} if queries_per_day else {}
         return token if self._about_token("PUT", token, random, grant) == 200 else None
 
@@ -146,7 +146,7 @@ class Admin:
             self._history.add(Finding("admin", act.start, f"halvern finish-recovery: {done.stderr[-400:]}"))
 
 
-def _new_token(role: str) -> tuple[str, Json]:
+def new_token(role: str) -> tuple[str, Json]:
     token = f"hv1_{secrets.token_urlsafe(32)}"
     # It outlasts any jump of a clock.
     return token, {"hash": _hash(token), "roles": [role], "expires": iso(int(time.time()) + 2000 * DAY)}

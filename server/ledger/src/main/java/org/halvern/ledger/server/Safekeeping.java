@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
@@ -73,7 +72,7 @@ record Safekeeping(
       return true;
     }
     CompletableFuture<Boolean> inLedger =
-        CompletableFuture.supplyAsync(() -> staysOnSpareNode(mark), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(() -> isOnSpareNode(mark), Thread::startVirtualThread);
     return inLedger
             .copy()
             .completeOnTimeout(false, HEAD_START.toNanos(), TimeUnit.NANOSECONDS)
@@ -88,11 +87,6 @@ record Safekeeping(
     return replica.hasSwitched()
         && !seats.isEmpty()
         && seats.stream().allMatch(list -> list.size() >= 5);
-  }
-
-  /** After one round, a node may have gone back and been elected before the last one answered. */
-  private boolean staysOnSpareNode(Mark mark) {
-    return IntStream.range(0, 2).allMatch(_ -> isOnSpareNode(mark));
   }
 
   /** Every majority then has two nodes that hold it. */

@@ -75,7 +75,8 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return enough.test(
         SiteWitness.ask(
             node,
-            cluster.nodes(),
+            // No election asks the ledger's own nodes, whose marks could only force a rebuild.
+            cluster.nodes().stream().filter(witness -> witness.role() != Role.LEDGER).toList(),
             LedgerMethods.CALL_BACK,
             Nothing.getDefaultInstance(),
             SiteWitness.LONG_TIMEOUT,

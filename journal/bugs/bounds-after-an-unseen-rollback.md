@@ -8,7 +8,7 @@
 - **Not taken.** Storing the marks in the snapshot would give it 410 once the site is back, after every plain restart of the ledger. Leaving c unconfirmed until b is back would let one dead site stop another's writes.
 - **What followed.** Every client took a missing bound for the end of waiting. Answers now say `canBeFinished`, and all go by that.
 - **Cost.** After most ledger nodes restart, a site that is down costs answers their upper bound, and the sites that have a correction waiting on it. The ledger's formats are at version 4.
-- **What is left.** Retiring a site that is still unconfirmed ends the doubt. Its snapshots then have bounds by the version that the ledger has, and nothing can show any more whether that was the last.
+- **What was left.** Retiring a site that was still unconfirmed ended the doubt, and gave its snapshots bounds. That is [mended](retirement-gives-false-bound.md).
 - **Why the checker had missed it.** In its losses of the ledger every site or gateway had seen a lost entry, so the loss was known at once. It also excused an upper bound until the rebuild. The new fault `ledger-unseen` leaves one witness, and keeps it down. On 0.3.0, seed 11 gave 285 answers with an upper bound, and 155 that counted on a site without its completed part.
 - **A false alarm of the checker.** It reported such snapshots for holding a later write without b's forgotten one. No answer on them shows b, and the rebuild makes them void, so that rule now passes over a site which every answer on the snapshot missed.
 - **Another,** on seed 12 with only kills, power cuts and pauses. The ledger restarted while two of three sites were down, and refused issued tokens for a second, as the manual says. The judge had no excuse for that, and has one now.

@@ -9,11 +9,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The check of a load's patient ids, while a restarted ledger has yet to hear from site a. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class UnheardSiteIdsTest {
   @RegisterExtension
   static final TestCluster CLUSTER =
@@ -41,6 +45,16 @@ class UnheardSiteIdsTest {
   @Test
   void anotherLetterCaseStopsALoad() throws IOException {
     assertThat(load("b", "mrn%d").expect(2).err()).contains("another letter case");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void afterARebuildAnyNewIdsWithLettersStopALoadUntilItSaysWhoseTheyAre() throws IOException {
+    CLUSTER.run("rebuild-ledger").succeeded();
+
+    assertThat(load("b", "unseen%d").expect(2).err()).contains("has not reported", "--ids");
+    load("b", "b%d").succeeded();
+    CLUSTER.run("load", "--site=b", "--source=said", "--ids=network", people("unseen%d")).succeeded();
   }
 
   private static Run load(String site, String idFormat) throws IOException {

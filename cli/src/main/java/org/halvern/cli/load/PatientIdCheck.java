@@ -145,6 +145,13 @@ final class PatientIdCheck implements Closeable {
               + " and so would not be joined. Spell them as the network does, or give --ids local"
               + " if they are this site's own");
     }
+    if (answer.path("cannotCompare").asBoolean() && choice == PatientIds.UNSAID) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "a site has not reported since the ledger was rebuilt, and may have these patient ids in"
+              + " another letter case. Start it first. Or give --ids network if they are spelled as"
+              + " the network's pseudonyms are, or --ids local if they are this site's own");
+    }
     if (answer.path("plainNumbers").asBoolean() && choice == PatientIds.UNSAID) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,

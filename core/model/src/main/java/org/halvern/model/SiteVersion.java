@@ -89,4 +89,9 @@ public record SiteVersion(
   private boolean isCounted() {
     return rowsChanged > 0 && rowsChanged < UNCOUNTED;
   }
+
+  /** Whether it only stands in for a site that has not reported since the ledger was rebuilt. */
+  public boolean isUnheard() {
+    return unknown && version > 0 && version % EPOCH_SPAN == 0;
+  }
 }

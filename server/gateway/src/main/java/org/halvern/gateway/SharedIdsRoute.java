@@ -31,6 +31,7 @@ import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Ranges;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Withdrawals;
 import org.halvern.node.Deadline;
@@ -50,13 +51,13 @@ final class SharedIdsRoute {
   private static final long MAX_BYTES = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Its three hashes, in sets that double as they grow. */
+  /** Its three hashes at most, in sets that double as they grow. */
   private static final int HEAP_PER_ID = 72;
 
   private static final int MAX_PLAIN_DIGITS = 12;
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
-  private record Ids(LongHashSet asWritten, LongHashSet inAnyCase, LongHashSet plainNumbers) {}
+  private record Ids(LongHashSet asWritten, LongHashSet inAnyCase, LongHashSet plainNumbers, LongHashSet withLetters) {}
 
   private final Snapshots snapshots;
   private final Directories directories;
@@ -125,7 +126,7 @@ final class SharedIdsRoute {
 
   private static Ids read(Context request, MemoryBudget.Account account, Consumer<String> each)
       throws IOException {
-    var ids = new Ids(new LongHashSet(), new LongHashSet(), new LongHashSet());
+    var ids = new Ids(new LongHashSet(), new LongHashSet(), new LongHashSet(), new LongHashSet());
     // The bytes count too, since one line may be the whole body.
     var body = RequestBody.open(request, MAX_BYTES, bytes -> account.charge(2L * bytes));
     var lines = new BufferedReader(new InputStreamReader(body, UTF_8));
@@ -134,6 +135,8 @@ final class SharedIdsRoute {
       ids.inAnyCase.add(hashInAnyCase(id));
       if (isPlainNumber(id)) {
         ids.plainNumbers.add(hash(id));
+      } else if (id.codePoints().anyMatch(Character::isLetter)) {
+        ids.withLetters.add(hash(id));
       }
       each.accept(id);
       if (ids.asWritten.size() > MAX_IDS) {
@@ -162,6 +165,7 @@ final class SharedIdsRoute {
           String name = new String(directory.name(range, patient), UTF_8);
           namesakes.ifPresent(found -> found.noteKnown(name));
           ids.plainNumbers.remove(hash(name));
+          ids.withLetters.remove(hash(name));
         }
         if (mayKnowAnyone) {
           own.flip(0, directory.everyone().counts()[range]);
@@ -180,7 +184,12 @@ final class SharedIdsRoute {
     }
     inOtherCase.removeAll(same);
     plainNumbers = Math.max(plainNumbers, mayKnowAnyone ? ids.plainNumbers.size() : 0);
+    // A rebuilt ledger may lack the names of a site that has yet to report.
+    boolean lacksNames =
+        snapshot.only(other -> !other.equals(site)).sites().values().stream()
+            .anyMatch(SiteVersion::isUnheard);
     return ImmutableMap.of(
+        "cannotCompare", lacksNames && ids.withLetters.size() >= SUSPICIOUS,
         "plainNumbers", plainNumbers >= SUSPICIOUS,
         "otherLetterCase", inOtherCase.size() >= SUSPICIOUS);
   }

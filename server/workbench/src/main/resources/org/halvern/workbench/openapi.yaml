@@ -566,6 +566,7 @@ paths:
                 properties:
                   plainNumbers: {type: boolean}
                   otherLetterCase: {type: boolean}
+                  cannotCompare: {type: boolean, description: "Ten or more new ids have letters, and a site has not reported its own since the ledger was rebuilt."}
                   showsHidden: {type: boolean}
                   toHide: {type: array, items: {type: string}, description: Empty unless the token may list members and export the site.}
                   toErase: {type: array, items: {type: string}}

@@ -54,7 +54,9 @@ class UnheardSiteIdsTest {
 
     assertThat(load("b", "unseen%d").expect(2).err()).contains("has not reported", "--ids");
     load("b", "b%d").succeeded();
-    CLUSTER.run("load", "--site=b", "--source=said", "--ids=network", people("unseen%d")).succeeded();
+    CLUSTER
+        .run("load", "--site=b", "--source=said", "--ids=network", people("unseen%d"))
+        .succeeded();
   }
 
   private static Run load(String site, String idFormat) throws IOException {

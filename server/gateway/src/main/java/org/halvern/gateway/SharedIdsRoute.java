@@ -57,7 +57,11 @@ final class SharedIdsRoute {
   private static final int MAX_PLAIN_DIGITS = 12;
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
-  private record Ids(LongHashSet asWritten, LongHashSet inAnyCase, LongHashSet plainNumbers, LongHashSet withLetters) {}
+  private record Ids(
+      LongHashSet asWritten,
+      LongHashSet inAnyCase,
+      LongHashSet plainNumbers,
+      LongHashSet withLetters) {}
 
   private final Snapshots snapshots;
   private final Directories directories;

@@ -8,6 +8,7 @@ import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.ledger.wire.Ties;
+import org.halvern.ledger.wire.Totals;
 
 /**
  * A committed position of a site's log, and the site's totals there.
@@ -61,6 +62,13 @@ public record SiteReport(
     default long oldPartsBefore() {
       return 0;
     }
+  }
+
+  public Totals.Builder totals() {
+    return Totals.newBuilder()
+        .setPatientCount(patientCount)
+        .setNoteCount(noteCount)
+        .setRowsChanged(rowsChanged);
   }
 
   public SiteReport(

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Nothing;
@@ -44,6 +45,25 @@ class AcceptedRestoreTest extends ThreeSites {
     assertThat(ledger.call(Command.newBuilder().setFindSnapshot(lost)).getCut().getLostSitesList())
         .as("a snapshot of lost writes passes for kept")
         .containsExactly("a");
+  }
+
+  @Test
+  void aSnapshotFromBetweenAnOlderAndANewerBackupIsKnownToBeLost() {
+    a.write();
+    String kept = ledger.newest().id();
+    SiteLog older = a.fork(ledger.callsOf("a"));
+    IntStream.range(0, 9).forEach(_ -> a.write());
+    SiteLog newer = a.fork(ledger.callsOf("a"));
+    acceptLossOf(older, /* holdsFloor= */ false);
+    older.write();
+    String lost = ledger.newest().id();
+
+    acceptLossOf(newer, /* holdsFloor= */ false);
+
+    assertThat(ledger.call(Command.newBuilder().setFindSnapshot(lost)).getCut().getLostSitesList())
+        .containsExactly("a");
+    assertThat(ledger.call(Command.newBuilder().setFindSnapshot(kept)).getCut().getCanBeFinished())
+        .isTrue();
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.halvern.ledger.wire.ReadPages;
 import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
+import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Tick;
 import org.halvern.ledger.wire.Turn;
 import org.halvern.model.Refusal;
@@ -83,6 +84,11 @@ final class DirectLedger implements Ledger, AutoCloseable {
     return state.readingOf(wanted).get();
   }
 
+  /** Of the last entry. */
+  synchronized Seen mark() {
+    return Seen.newBuilder().setEpoch(state.doubts().getEpoch()).setPosition(log.size()).build();
+  }
+
   /** For one request, which is made now. */
   synchronized LedgerAdmin inNewTurn() {
     Turn.Builder turn =
@@ -91,7 +97,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
                 call(Command.newBuilder().setNewestSnapshot(Nothing.getDefaultInstance()))
                     .getCut()
                     .getSequence());
-    turn.getMarkBuilder().setEpoch(state.doubts().getEpoch()).setPosition(log.size());
+    turn.setMark(mark());
     return admin.under(new RequestKey(RequestKey.fresh().text(), Optional.of(turn.build())));
   }
 

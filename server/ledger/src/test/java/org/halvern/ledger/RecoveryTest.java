@@ -27,6 +27,7 @@ import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.Totals;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.testkit.KnownBug;
@@ -92,6 +93,54 @@ class RecoveryTest extends ThreeSites {
     ledger.review(review);
 
     assertThat(gone(doubted)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteOfALeaderThatBeganLevelIsNoNewsUnlessTheLedgerRestartsAgain(boolean restartsAgain) {
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    restart("b", "c");
+    Snapshot doubted = ledger.newest();
+    Totals level = a.now().totals().setSite("a").setAfter(ledger.mark()).build();
+    a.appendPatients(List.of("new"));
+    Review.Builder review = review().addAllConfirmedSites(List.of("a", "b", "c")).addTotals(level);
+    ledger.review(review.putDueThrough("a", a.now().position()));
+    ledger.restartFromCheckpoint();
+    if (restartsAgain) {
+      ledger.review(review.clone().setAfterRestart(true));
+      ledger.review(review);
+    }
+
+    a.report();
+    ledger.review(review);
+
+    assertThat(gone(ledger.newest())).isEmpty();
+    assertThat(found(doubted).canBeFinished()).isEqualTo(!restartsAgain);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteStaysInASnapshotThatItServedBesideANewPart(boolean restartsAgain) {
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    restartWithoutBWhileALeadsAt(newest(a).position());
+    a.appendPart("new", 1, "a", "b");
+    a.report();
+    Snapshot served = ledger.newest();
+    assertThat(gone(served)).containsExactly("b");
+    if (restartsAgain) {
+      restartWithoutBWhileALeadsAt(newest(a).position());
+    }
+    c.write();
+    Snapshot last = ledger.newest();
+    ledger.restartFromCheckpoint();
+
+    b.appendPatients(List.of("unacknowledged"));
+    ledger.review(review().addConfirmedSites("b").putDueThrough("b", b.now().position()));
+    b.report();
+    ledger.review(review().addConfirmedSites("b"));
+
+    assertThat(gone(served)).containsExactly("b");
+    assertThat(gone(last).contains("a")).isEqualTo(restartsAgain);
   }
 
   @Test

@@ -158,7 +158,11 @@ class ReportsTest extends ThreeSites {
     ledger.restartFromCheckpoint();
     assertThat(goneIn(lost)).as("though the site has passed its position").containsExactly("a");
 
-    ledger.admin.acceptLoss("admin", "a", lostAgain, left(restoredAgain));
+    // A replica says which losses its history has logged. With none, it would be the first one.
+    var logged = restoredAgain.now().enrolment();
+    var left = left(restoredAgain).toBuilder().setLosses(logged.getLosses());
+    ledger.admin.acceptLoss(
+        "admin", "a", lostAgain, left.addAllKeptThrough(logged.getKeptThroughList()).build());
     assertThat(goneIn(later)).containsExactly("a");
     assertThat(goneIn(between)).as("between the two losses").isEmpty();
   }

@@ -36,6 +36,12 @@ public interface Witness {
   }
 
   /**
+   * Says that this replica has applied all of the earlier terms' entries, and takes proposals once
+   * this returns. It must not wait.
+   */
+  default void noteTermBegins() {}
+
+  /**
    * Whether the history in a folder without a label is known to be this group's. One that only lags
    * need not be, since its peers vouch for it.
    *

@@ -78,6 +78,9 @@ public final class TestGroup implements AutoCloseable {
   /** Runs on whichever thread asks how full a disk is, as a leader does for each proposal. */
   volatile Runnable beforeDiskCheck = () -> {};
 
+  /** Given the leader. */
+  volatile Consumer<String> whenTermBegins = _ -> {};
+
   /** Given the node that is about to open a checkpoint. */
   volatile Consumer<String> beforeRestore = _ -> {};
 
@@ -318,6 +321,11 @@ public final class TestGroup implements AutoCloseable {
       public Mark floorForElection() {
         onBriefQuestion.run();
         return floor();
+      }
+
+      @Override
+      public void noteTermBegins() {
+        whenTermBegins.accept(asker);
       }
 
       @Override

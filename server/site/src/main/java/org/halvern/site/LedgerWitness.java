@@ -26,7 +26,8 @@ record LedgerWitness(
     SiteLedger ledger,
     Snapshots snapshots,
     AddressCheck address,
-    Supplier<Enrolment> logged)
+    Supplier<Enrolment> logged,
+    Runnable whenTermBegins)
     implements Witness {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final String SILENT = "the ledger does not answer";
@@ -51,6 +52,11 @@ record LedgerWitness(
           }
           return floorOf(standing);
         });
+  }
+
+  @Override
+  public void noteTermBegins() {
+    whenTermBegins.run();
   }
 
   private Standing standing() {

@@ -13,7 +13,9 @@ import org.halvern.ledger.MergeCalls;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
+import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Testimony;
+import org.halvern.ledger.wire.Totals;
 import org.halvern.model.Refusal;
 import org.halvern.node.AddressCheck;
 import org.halvern.node.NodeContext;
@@ -68,6 +70,7 @@ public final class SiteNode implements AutoCloseable {
   private static final Duration RECORD_SYNC_PAUSE = Duration.ofSeconds(1);
 
   private final LedgerClient ledgerClient;
+  private volatile List<Totals> totalsBeforeTerm = List.of();
   private final SiteState state;
   private final Replica replica;
   private final SiteViews views;
@@ -81,7 +84,12 @@ public final class SiteNode implements AutoCloseable {
     SiteLedger ledger = ledgerClient.site(node.self().requireSite());
     Witness witness =
         new LedgerWitness(
-            node, ledger, ledgerClient.snapshots(), new AddressCheck(node), this::enrolment);
+            node,
+            ledger,
+            ledgerClient.snapshots(),
+            new AddressCheck(node),
+            this::enrolment,
+            this::noteTermBegins);
     Path scratch = node.dataDir().resolve(SCRATCH_FOLDER);
     Folders.discard(scratch);
     MemoryBudget largeWork = StoreMemory.forLargeWork(settings.memory(), this::contents);
@@ -244,9 +252,18 @@ public final class SiteNode implements AutoCloseable {
     if (said.getEnrolment().getLedgerId() == 0) {
       return said;
     }
-    return leads
-        ? said.setLeadsAt(state.contents().reportable().position())
-        : said.setNeedsLeader(!hasLostData());
+    if (!leads) {
+      return said.setNeedsLeader(!hasLostData());
+    }
+    SiteReport now = state.contents().reportable();
+    return said.setLeadsAt(now.position()).addTotals(now.totals()).addAllTotals(totalsBeforeTerm);
+  }
+
+  /** They show a restarted ledger that the writes which follow are new, and none that it forgot. */
+  private void noteTermBegins() {
+    Seen reached = ledgerClient.seen();
+    totalsBeforeTerm =
+        progress().map(applied -> applied.totals().setAfter(reached).build()).stream().toList();
   }
 
   /** Such a group elects nobody until an admin acts. */

@@ -3,6 +3,7 @@ package org.halvern.ledger.server;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Testimony;
+import org.halvern.ledger.wire.Totals;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
@@ -63,6 +65,15 @@ record HeardReplicas(
         .filter(Testimony::hasLeadsAt)
         .mapToLong(Testimony::getLeadsAt)
         .max();
+  }
+
+  /** Of the leader that has got furthest. */
+  List<Totals> leadersTotals(String site) {
+    return of(site).values().stream()
+        .filter(Testimony::hasLeadsAt)
+        .max(Comparator.comparingLong(Testimony::getLeadsAt))
+        .map(Testimony::getTotalsList)
+        .orElse(List.of());
   }
 
   private boolean awaitLeader(String site) {

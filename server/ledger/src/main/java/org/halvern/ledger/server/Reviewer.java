@@ -23,6 +23,7 @@ import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Restores;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
+import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -32,6 +33,7 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.work.NodeThreads;
+import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -293,6 +295,9 @@ final class Reviewer implements AutoCloseable {
       replicas.ledThrough(site).ifPresent(position -> review.putLedThrough(site, position));
       if (doubts.containsDueThrough(site) || !replicas.mostKnowFloor(site, vouching)) {
         replicas.leadersPosition(site).ifPresent(position -> review.putDueThrough(site, position));
+        replicas.leadersTotals(site).stream()
+            .filter(totals -> !totals.hasAfter() || isOfThisHistory(totals.getAfter()))
+            .forEach(totals -> review.addTotals(totals.toBuilder().setSite(site)));
       }
     }
     Set<String> witnessing =
@@ -332,6 +337,11 @@ final class Reviewer implements AutoCloseable {
                 && heard.values().stream().anyMatch(said -> said.getWithdrawals() != 0))
         .setWitnessed(quorum.sufficesToTrust(witnessing, expected))
         .build();
+  }
+
+  private boolean isOfThisHistory(Seen seen) {
+    Mark mark = machine.unseal(seen);
+    return mark.position() > 0 && seen.getEpoch() == machine.epoch() && replica.holds(mark);
   }
 
   private boolean remembersAll(Testimony said) {

@@ -255,13 +255,12 @@ final class Corrections {
    * have taken effect in a history that the ledger has forgotten.
    */
   boolean waitsOn(Site site, Predicate<String> other) {
-    return firstWaitingOn(site, other).isPresent();
+    return firstWaitingOn(site, other).stream().anyMatch(stamp -> !isNewPart.test(site, stamp));
   }
 
-  /** The lowest stamp of those parts. */
+  /** The lowest stamp of the waiting parts that name such a site, old or new. */
   OptionalLong firstWaitingOn(Site site, Predicate<String> other) {
     return site.parts.waiting().stream()
-        .filter(part -> !isNewPart.test(site, part.getStamp()))
         .filter(
             part ->
                 waiting(part).stream()

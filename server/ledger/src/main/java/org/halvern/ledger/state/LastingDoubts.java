@@ -13,9 +13,12 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.Doubts;
+import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.StoredDoubts;
 import org.halvern.ledger.wire.StoredDoubts.Lag;
+import org.halvern.ledger.wire.StoredDoubts.NewParts;
 import org.halvern.ledger.wire.StoredDoubts.Span;
+import org.halvern.ledger.wire.Totals;
 import org.halvern.ledger.wire.Version;
 
 /**
@@ -31,6 +34,7 @@ final class LastingDoubts {
   private final Corrections corrections;
   private final List<Span> spans = new ArrayList<>();
   private final Map<String, Lag> lags = new TreeMap<>();
+  private final List<NewParts> earlierNewParts = new ArrayList<>();
 
   LastingDoubts(Store store, KnownSites sites, Recovery recovery, Corrections corrections) {
     this.store = store;
@@ -41,6 +45,7 @@ final class LastingDoubts {
     if (stored != null) {
       spans.addAll(stored.getSpansList());
       stored.getLagsList().forEach(lag -> lags.put(lag.getVersion().getSite(), lag));
+      earlierNewParts.addAll(stored.getEarlierNewPartsList());
     }
   }
 
@@ -59,8 +64,71 @@ final class LastingDoubts {
    *
    * @param before the doubts before that review
    */
-  void noteReview(Doubts before, long newestSequence) {
+  void noteReview(Review review, Doubts before, long newestSequence) {
     Doubts now = recovery.doubts();
+    boolean isOfThisEpoch = review.getEpoch() == now.getEpoch();
+    if (isOfThisEpoch && review.getAfterRestart()) {
+      // A forgotten history may have taken their reports since.
+      lags.replaceAll((_, lag) -> lag.toBuilder().clearWasLevel().build());
+    }
+    // The review may have dropped the bounds by which those snapshots were served.
+    Map<String, Long> bounds = new TreeMap<>(now.getNewPartsAfterMap());
+    bounds.putAll(before.getNewPartsAfterMap());
+    settleLags(before, bounds, newestSequence);
+    if (isOfThisEpoch) {
+      review.getTotalsList().forEach(this::noteTotals);
+    }
+    keepReplacedBounds(before, now);
+    save();
+  }
+
+  /**
+   * As release 0.6.0 did it, which took every part for an old one once the last doubt had ended.
+   */
+  void noteReviewOfEighthFormat(Doubts before, long newestSequence) {
+    settleLags(before, recovery.doubts().getNewPartsAfterMap(), newestSequence);
+  }
+
+  /** Whatever the site has logged since then, no forgotten history can have acknowledged. */
+  private void noteTotals(Totals totals) {
+    Lag lag = lags.get(totals.getSite());
+    if (lag != null
+        && (!totals.hasAfter() || recovery.isSinceRestart(totals.getAfter()))
+        && totals.getPatientCount() == lag.getVersion().getPatientCount()
+        && totals.getRowsChanged() == lag.getVersion().getRowsChanged()
+        && totals.getNoteCount() == lag.getNotes()) {
+      lags.put(totals.getSite(), lag.toBuilder().setWasLevel(true).build());
+    }
+  }
+
+  /** After a second restart a part is old, but not for the snapshots from before that restart. */
+  private void keepReplacedBounds(Doubts before, Doubts now) {
+    if (now.getDoubtedFromCount() == 0) {
+      earlierNewParts.clear();
+      return;
+    }
+    new TreeMap<>(before.getNewPartsAfterMap())
+        .forEach(
+            (site, after) -> {
+              if (now.getNewPartsAfterOrDefault(site, -1) != after) {
+                earlierNewParts.add(
+                    NewParts.newBuilder()
+                        .setSite(site)
+                        .setAfter(after)
+                        .setUntilSequence(
+                            before.getDoubtedFromOrDefault(
+                                site, recovery.firstSequenceSinceRestart()))
+                        .build());
+              }
+            });
+  }
+
+  /**
+   * @param bounds says where each site's new parts begin
+   */
+  private void settleLags(Doubts earlier, Map<String, Long> bounds, long newestSequence) {
+    Doubts now = recovery.doubts();
+    Doubts before = earlier.toBuilder().clearNewPartsAfter().putAllNewPartsAfter(bounds).build();
     Set<String> cleared =
         new TreeSet<>(Sets.filter(lags.keySet(), site -> !now.containsDoubtedFrom(site)));
     for (String name : cleared) {
@@ -96,7 +164,9 @@ final class LastingDoubts {
 
   private boolean hasBroughtNews(Site site) {
     Lag lag = lags.get(site.name);
-    return lag != null && !hasTotalsOf(site, lag.getVersion(), lag.getNotes());
+    return lag != null
+        && !lag.getWasLevel()
+        && !hasTotalsOf(site, lag.getVersion(), lag.getNotes());
   }
 
   /** A site's totals only grow, so it has logged only housekeeping while they stay the same. */
@@ -137,6 +207,7 @@ final class LastingDoubts {
       }
     }
     lags.clear();
+    earlierNewParts.clear();
     save();
   }
 
@@ -185,15 +256,32 @@ final class LastingDoubts {
       OptionalLong part = corrections.firstWaitingOn(site, own.getSite()::equals);
       if (CutInDoubt.mayLackParts(site, doubts)) {
         spans.add(span.build());
-      } else if (part.isPresent()) {
+      } else if (part.isPresent() && !recovery.isNewPart(site, part.getAsLong(), doubts)) {
+        span.setFromSequence(Math.max(own.getFromSequence(), oldSince(site, part.getAsLong())));
         boolean cameInDoubt = part.getAsLong() > doubts.getPartsThroughOrDefault(site.name, 0);
         spans.add(span.setFromPosition(cameInDoubt ? part.getAsLong() : 0).build());
       }
     }
   }
 
+  /** The first snapshot for which the part is an old one. */
+  private long oldSince(Site site, long stamp) {
+    return earlierNewParts.stream()
+        .filter(bound -> bound.getSite().equals(site.name) && stamp > bound.getAfter())
+        .filter(_ -> !recovery.hasForgotten())
+        .mapToLong(NewParts::getUntilSequence)
+        .max()
+        .orElse(0);
+  }
+
   private void save() {
     spans.removeIf(span -> span.getFromSequence() > span.getThroughSequence());
-    store.put(KEY, StoredDoubts.newBuilder().addAllSpans(spans).addAllLags(lags.values()).build());
+    store.put(
+        KEY,
+        StoredDoubts.newBuilder()
+            .addAllSpans(spans)
+            .addAllLags(lags.values())
+            .addAllEarlierNewParts(earlierNewParts)
+            .build());
   }
 }

@@ -62,6 +62,8 @@ public final class Leadership {
   private final ClientId client = ClientId.randomId();
   private volatile long verifiedTerm = -1;
   private volatile CompletableFuture<Void> successorCalled = new CompletableFuture<>();
+  private final Object announcing = new Object();
+  private long announcedTerm = -1;
   private long silentTerm = -1;
   private Deadline majorityDueAt = Deadline.now();
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
@@ -147,6 +149,7 @@ public final class Leadership {
       return;
     }
     if (isVerified()) {
+      announceTerm();
       seats.dropRemovedNodes();
     }
     boolean anyStandsAside = member.appenders().values().stream().anyMatch(Appender::standsAside);
@@ -271,6 +274,7 @@ public final class Leadership {
     if (!isLeading()) {
       return tryAgain("no replica leads yet");
     }
+    announceTerm();
     if (context.space().isLow() && (!context.space().letsLeaderGoOn() || successor().isPresent())) {
       if (successor().isEmpty()) {
         context.space().requireNotLow(context.peers().self());
@@ -301,6 +305,16 @@ public final class Leadership {
           "the entry was not committed in time; most replicas may be down, full or busy");
     } finally {
       context.attachments().unpin(files, lastAppendedIndex());
+    }
+  }
+
+  private void announceTerm() {
+    synchronized (announcing) {
+      long term = verifiedTerm;
+      if (term > announcedTerm && isVerified()) {
+        announcedTerm = term;
+        context.witness().noteTermBegins();
+      }
     }
   }
 

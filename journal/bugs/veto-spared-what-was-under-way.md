@@ -5,4 +5,4 @@
 - **Cause.** The hospital's token was checked only on arrival.
 - **Fix.** [The veto stays with its request](../what-leaves-a-hospital.md).
 - **Cost.** One look at a set for each read of a body.
-- **Test.** `VetoUnderWayTest`.
+- **Test.** `VetoUnderWayTest`, and `HeldLoadsTest.oneThatIsVetoedAfterItsLastByteIsDropped`.

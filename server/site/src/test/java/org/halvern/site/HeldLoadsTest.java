@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.ListedPatient;
@@ -94,6 +95,25 @@ class HeldLoadsTest {
     try (var cluster = new TestCluster(root, List.of("a"), 1, with(roomFor100000))) {
       cluster.at("a-1").loadInto("omop", order, list).expect(200);
       assertThat(cluster.site("a-1").contents().store().patients().size()).isZero();
+    }
+  }
+
+  @Test
+  void oneThatIsVetoedAfterItsLastByteIsDropped(@TempDir Path root) throws Exception {
+    try (var cluster = new TestCluster(root, List.of("a"), 1, TestCluster.SMALL)) {
+      var isVetoed = new AtomicBoolean();
+      // A load's own thread first looks at the disk once it has compared all of its events.
+      cluster.atDisk =
+          () -> {
+            if (Thread.currentThread().getName().startsWith("load") && !isVetoed.getAndSet(true)) {
+              cluster.setHospitalFile("a-1", "version: 1\ntokens: {}");
+            }
+          };
+      cluster.at("a-1").loadInto("late", LoadOrder.PLAIN, Events.many("late", 10)).expect(403);
+
+      cluster.setHospitalFile("a-1", "version: 1");
+      assertThat(cluster.at("a-1").export().events()).isEmpty();
+      assertThat(cluster.site("a-1").contents().loads().size()).isZero();
     }
   }
 

@@ -3,6 +3,7 @@ package org.halvern.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -135,6 +136,16 @@ final class TestCluster implements AutoCloseable {
 
   Path dataDir(String name) {
     return directory.dataDir(node(name));
+  }
+
+  /** It is in force at that replica when this returns. */
+  void setHospitalFile(String replica, String text) {
+    try {
+      ClusterDirectory.writePrivately(directory.hospitalFile(node(replica).requireSite()), text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    running.get(replica).hospitalFile().refresh();
   }
 
   SiteNode site(String name) {

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.halvern.formats.EventFields;
@@ -32,6 +33,7 @@ import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
+import org.halvern.node.http.HospitalVeto;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.work.LongJobs;
@@ -45,6 +47,7 @@ import org.halvern.site.write.BulkLoader.Extent;
 import org.halvern.site.write.ChangeRequest;
 import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.FormerSpellings;
+import org.halvern.site.write.LoadConsent;
 import org.halvern.site.write.LoadOutcome;
 import org.halvern.site.write.RequestId;
 import org.jspecify.annotations.Nullable;
@@ -204,7 +207,7 @@ final class LoadRoutes {
   private void loadInto(Context request) throws IOException {
     ChangeRequest change = changeIn(request, SourceNames.checkLoadable(nameIn(request)));
     if (request.queryParam("finishReload") != null) {
-      Json.send(request, 200, loads.run(() -> loader.finishReload(change.source())));
+      Json.send(request, 200, inTurn(request, () -> loader.finishReload(change.source())));
       return;
     }
     Extent extent = extentIn(request);
@@ -280,7 +283,7 @@ final class LoadRoutes {
   private void unload(Context request) throws IOException {
     ChangeRequest change = changeIn(request, nameIn(request));
     Extent extent = extentIn(request);
-    LoadOutcome outcome = loads.run(() -> loader.unload(change, extent));
+    LoadOutcome outcome = inTurn(request, () -> loader.unload(change, extent));
     if (outcome.pending() != null) {
       Json.send(request, 202, outcome);
       return;
@@ -308,7 +311,7 @@ final class LoadRoutes {
     RequestIds.Upload sent = RequestIds.ofLoad(request, RequestBody.open(request, MAX_LOAD_BYTES));
     long begunAt = loader.appliedPosition();
     try {
-      T outcome = loads.run(() -> upload.save(sent.body(), sent.id()));
+      T outcome = inTurn(request, () -> upload.save(sent.body(), sent.id()));
       // A repeat is answered without its events, and the client reads no reply while it sends.
       RequestBody.skip(request, MAX_LOAD_BYTES);
       return outcome;
@@ -332,6 +335,11 @@ final class LoadRoutes {
   private static boolean isToBeRemembered(Context request, Refusal refusal) {
     return refusal.code() == ErrorCode.CONFLICT
         || (refusal.kind() == Refusal.Kind.BAD_INPUT && RequestIds.hasKey(request));
+  }
+
+  private <T> T inTurn(Context request, Callable<T> work) throws IOException {
+    Runnable consent = HospitalVeto.checkOf(request);
+    return loads.run(() -> LoadConsent.during(consent, work));
   }
 
   private static Extent extentIn(Context request) {

@@ -29,7 +29,7 @@ Such an entry was answered with the purged row or without it, and either may be 
 
 Compaction runs during a replay, so the replica keeps its files as they were until it serves. The result still goes by the replica's checkpoint: one that was taken after the rewrite has no row to judge by. So an upgrade can leave a fork, or make one, and must then find it. Until the switch, a leader of 0.7.0 puts off purges while unloaded rows are kept. A leader of 0.6.0 cannot be stopped from logging them.
 
-On real processes, a site of 0.6.0 whose three replicas were all stuck served again after the roll. One that lacked 50 acknowledged events on one replica had them on all three.
+On real processes, a site of 0.6.0 whose three replicas were all stuck served again after the roll. One that lacked 50 acknowledged events on one replica had them on all three. Where that replica had since taken a checkpoint, it stood aside within half a minute of the roll. For such an old fork the first replica to report counts as right, so an admin must compare the exports.
 
 ## Noticing
 
@@ -45,6 +45,6 @@ We first meant to hash the patients' names into it, and into the guard on ranks.
 
 A replica that differs *stands aside*. It must not lead or propose either, since a purge names patients by its own numbers. It still votes, so the one right replica of three can go on taking writes. That one takes a checkpoint at once: an emptied sibling that replayed the log would fork again.
 
-The daily digest no longer rebuilds anyone. It compares only replicas with the same verdicts, or two wrong ones would outvote the one that the ledger vouches for. If all replicas differ from the ledger, the writes are lost as in a restore, and `accept-loss` is the way on.
+The daily digest no longer rebuilds anyone. At first, a replica that was already outvoted stopped the others anew in each round, until the second of them had finished; they now remember it. The digest compares only replicas with the same verdicts, or two wrong ones would outvote the one that the ledger vouches for. If all replicas differ from the ledger, the writes are lost as in a restore, and `accept-loss` is the way on.
 
 An export from such a replica must name it. Giving it unasked would pass off its contents as the site's.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.site.state.Contents;
 import org.junit.jupiter.api.AfterEach;
@@ -34,9 +35,10 @@ class ForkedReplicaTest {
   @Test
   void theOneThatAcknowledgedServesAndTheMajorityStandsAsideUntilItIsEmptied() throws Exception {
     String leader = acknowledgeWhatTheLogRefuses(3);
-    List<String> others = cluster.followersOf("a");
+    List<String> others =
+        Stream.of("a-1", "a-2", "a-3").filter(node -> !node.equals(leader)).toList();
     for (String other : others) {
-      // No status has been asked for yet, so only the version's own hash can stop this.
+      // The version's own hash stops this, before the replica has asked the ledger.
       cluster.at(other).export().expect(503);
       awaitStandingAside(other);
       assertThat(heldBy(other)).contains("taken").doesNotContain("beside");

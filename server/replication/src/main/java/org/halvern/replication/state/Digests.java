@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.node.Deadline;
@@ -39,6 +41,9 @@ public final class Digests {
 
   /** The newest of each node, this one too. */
   private final Map<String, DigestAt> newest = new HashMap<>();
+
+  /** These cast no doubt on this replica when they are the first to finish a later round. */
+  private final Set<String> outvoted = new HashSet<>();
 
   private boolean hasFollowerAside;
   private Deadline due;
@@ -98,7 +103,11 @@ public final class Digests {
     }
     if (hasMajority()) {
       divergence.setDiffersFromGroup(false);
-    } else if (differing().stream().anyMatch(this::gaveTheSameVerdicts)) {
+      outvoted.removeIf(
+          other -> own().equals(newest.getOrDefault(other, DigestAt.getDefaultInstance())));
+      outvoted.addAll(differing());
+    } else if (differing().stream()
+        .anyMatch(other -> !outvoted.contains(other) && gaveTheSameVerdicts(other))) {
       divergence.setDiffersFromGroup(true);
     }
     return own();

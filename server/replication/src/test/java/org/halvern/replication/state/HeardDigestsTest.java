@@ -15,7 +15,7 @@ import org.halvern.replication.wire.PeerRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DigestsOfTwoReleasesTest {
+class HeardDigestsTest {
   private record SilentPeers(String self, List<String> group) implements Peers {
     @Override
     public boolean isRemoved(String node) {
@@ -32,7 +32,7 @@ class DigestsOfTwoReleasesTest {
   }
 
   @Test
-  void areNotCompared(@TempDir Path folder) throws IOException {
+  void thoseOfTwoReleasesAreNotCompared(@TempDir Path folder) throws IOException {
     var divergence = new Divergence("a", folder);
     var peers = new SilentPeers("a", List.of("a", "b", "c"));
     var digests = new Digests(peers, divergence, Duration.ofHours(1));
@@ -44,6 +44,35 @@ class DigestsOfTwoReleasesTest {
     assertThat(divergence.isKnown()).isFalse();
     digests.hear("b", digest(2, ThisRelease.NAME));
     assertThat(divergence.isKnown()).isTrue();
+  }
+
+  @Test
+  void oneThatWasOutvotedStopsNoOtherInLaterRounds(@TempDir Path folder) throws IOException {
+    var divergence = new Divergence("a", folder);
+    var peers = new SilentPeers("a", List.of("a", "b", "c"));
+    var digests = new Digests(peers, divergence, Duration.ofHours(1));
+    digests.hear("a", digest(1, ThisRelease.NAME));
+    digests.hear("b", digest(2, ThisRelease.NAME));
+    digests.hear("c", digest(1, ThisRelease.NAME));
+
+    digests.hear("a", digest(3, ThisRelease.NAME).toBuilder().setIndex(8).build());
+    digests.hear("b", digest(4, ThisRelease.NAME).toBuilder().setIndex(8).build());
+    assertThat(divergence.isKnown()).isFalse();
+    digests.hear("c", digest(5, ThisRelease.NAME).toBuilder().setIndex(8).build());
+    assertThat(divergence.isKnown()).isTrue();
+  }
+
+  @Test
+  void aMajorityWithOtherVerdictsOutvotesNobody(@TempDir Path folder) throws IOException {
+    var divergence = new Divergence("a", folder);
+    var peers = new SilentPeers("a", List.of("a", "b", "c"));
+    var digests = new Digests(peers, divergence, Duration.ofHours(1));
+    digests.hear("a", digest(1, ThisRelease.NAME));
+    digests.hear("b", digest(2, ThisRelease.NAME).toBuilder().setVerdicts(9).build());
+    digests.hear("c", digest(2, ThisRelease.NAME).toBuilder().setVerdicts(9).build());
+
+    assertThat(divergence.isKnown()).isFalse();
+    assertThat(digests.problem()).isPresent();
   }
 
   private static DigestAt digest(long hash, String release) {

@@ -8,7 +8,7 @@ A page removes its tokens as the tab leaves it. It keeps them only if the browse
 
 **Why it holds.** To change hands or sign out at another gateway, a tab must first leave this one. The page then gets `pagehide`, and the only thing that spares its tokens is a `pageswap` that names the next page. The browser names that page only once it has arrived from the same origin, so a reload that fails spares nothing. After `pagehide` the page can store no token, even if the browser brings it back from memory with a sign-in half done.
 
-A page that crashes gets no event. So the next page also discards whatever was not handed to it within 30 s. It spares a duplicated tab, if an open page of that address holds the same token, and a page that the browser discarded to save memory, which never left.
+A page that crashes gets no event. Nor does one whose scripts never loaded, which a reader of the first version pointed out. So the next page also discards whatever was not handed to it within 30 s, by a page that the browser names as the one before. It spares a duplicated tab, if an open page of that address holds the same token, and a page that the browser discarded to save memory, which never left.
 
 A tab that comes back also forgets who was there. Otherwise the dialog would offer the next person that holder's history. The query that was being typed is put away under the holder's name.
 

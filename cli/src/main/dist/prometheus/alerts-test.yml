@@ -54,6 +54,19 @@ tests:
               summary: "The group north has no leader, so it takes no writes."
   - interval: 1m
     input_series:
+      - {series: 'up{job="halvern",group="ledger",instance="one"}', values: '0+0x20'}
+      - {series: 'up{job="halvern",group="north",instance="two"}', values: '0+0x20'}
+      - {series: 'up{job="halvern",group="north",instance="three"}', values: '1+0x20'}
+    alert_rule_test:
+      - {alertname: HalvernGroupIsDown, eval_time: 1m, exp_alerts: []}
+      - alertname: HalvernGroupIsDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: "ledger"}
+            exp_annotations:
+              summary: "No node of the group ledger answers."
+  - interval: 1m
+    input_series:
       - {series: 'halvern_replica_disk_free_bytes{instance="one"}', values: '4000000000+0x20'}
       - {series: 'halvern_replica_disk_free_bytes{instance="two"}', values: '6000000000+0x20'}
     alert_rule_test:

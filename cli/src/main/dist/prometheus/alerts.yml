@@ -28,6 +28,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The group {{ $labels.group }} has no leader, so it takes no writes."
+      # A node that is down reports nothing, so the other rules fall silent with a group's last node.
+      - alert: HalvernGroupIsDown
+        expr: max by (group) (up{job="halvern"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of the group {{ $labels.group }} answers."
       - alert: HalvernDiskNearlyFull
         expr: halvern_replica_disk_free_bytes < 5 * 1024 ^ 3
         for: 5m

@@ -84,6 +84,21 @@ class TabWalkTest {
   }
 
   @Test
+  void aPageWhoseScriptsNeverLoadedHandsNothingOn() {
+    walk(Step.PASTE);
+    browser.driver.executeCdpCommand("Network.enable", Map.of());
+    browser.driver.executeCdpCommand(
+        "Network.setBlockedURLs", Map.of("urls", List.of("*/main.js")));
+    browser.driver.navigate().refresh();
+    browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+    browser.driver.get(pageOf(2));
+
+    browser.driver.get(pageOf(1));
+
+    assertThat(shownHolder()).isEqualTo(NOBODY);
+  }
+
+  @Test
   void signingOutReachesTheIssuerOnceItsTokensHaveGone() {
     walk(Step.SIGN_IN, Step.OTHER_GATEWAY, Step.BACK, Step.SIGN_OUT);
     walk(Step.SIGN_IN, Step.PASTE, Step.SIGN_OUT);

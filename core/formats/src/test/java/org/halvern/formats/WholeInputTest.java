@@ -21,6 +21,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.halvern.formats.omop.OmopVocabulary;
 import org.halvern.formats.table.Shards;
 import org.halvern.model.Refusal;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +159,22 @@ class WholeInputTest {
     assertThat(omop().lines()).hasSize(1);
     write("measurement/_delta_log/" + sign.formatted(1), "{\"version\":1}");
     assertThatThrownBy(this::omop).hasMessageContaining("lacks commit 1");
+  }
+
+  @Test
+  @KnownBug("deletion vectors")
+  void aDeltaTableIsJudgedByItsCurrentFiles() throws IOException {
+    writeDeltaTable("'minReaderVersion':3,'readerFeatures':['deletionVectors']");
+    List<String> commits =
+        List.of(
+            "{'add':{'path':'1.csv','deletionVector':{'cardinality':1}}}",
+            "{'remove':{'path':'1.csv','deletionVector':{'cardinality':1}}}");
+    for (int at = 0; at < commits.size(); at++) {
+      write(
+          "measurement/_delta_log/%020d.json".formatted(at + 1),
+          commits.get(at).replace('\'', '"'));
+    }
+    assertThat(omop().lines()).hasSize(1);
   }
 
   @Test

@@ -78,6 +78,8 @@ public final class TestGroup implements AutoCloseable {
   /** Runs on whichever thread asks how full a disk is, as a leader does for each proposal. */
   volatile Runnable beforeDiskCheck = () -> {};
 
+  final Map<String, Runnable> beforeDiskCheckAt = new ConcurrentHashMap<>();
+
   /** Given the leader. */
   volatile Consumer<String> whenTermBegins = _ -> {};
 
@@ -190,7 +192,7 @@ public final class TestGroup implements AutoCloseable {
           new DiskSpace(
               DISK_BYTES,
               () -> {
-                beforeDiskCheck.run();
+                beforeDiskCheckAt.getOrDefault(node, beforeDiskCheck).run();
                 return freeBytes.getOrDefault(node, DISK_BYTES);
               });
       DataFolder folder = open(node);

@@ -47,7 +47,10 @@ async function takeOver() {
   sessionStorage.removeItem(HANDED_OVER_KEY);
   // A browser that is short of memory drops a hidden page, and loads it again when it is shown.
   const wasDiscarded = "wasDiscarded" in document && document.wasDiscarded === true;
-  return (age >= 0 && age < HAND_OVER_MILLIS) || wasDiscarded || (await isCopy());
+  // The browser names the last page only if that was at this same address.
+  const { navigation } = /** @type {{navigation?: {activation?: {from: unknown}}}} */ (window);
+  const isNext = navigation?.activation?.from !== null && age >= 0 && age < HAND_OVER_MILLIS;
+  return isNext || wasDiscarded || (await isCopy());
 }
 
 /** @returns {Promise<boolean>} */

@@ -25,6 +25,7 @@ import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.kept.RowRun.Listing;
+import org.halvern.model.HeapShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ public final class RowStore implements Closeable {
   private final RowRun own;
   private final Map<String, String> notes;
 
-  private final RowsAtOnce atOnce = new RowsAtOnce(Runtime.getRuntime().maxMemory());
+  private final RowsAtOnce atOnce = new RowsAtOnce(HeapShare.WHOLE.bytes());
   private final Piles staged = new Piles();
   private final CopyOnWriteArrayList<String> stagedTables = new CopyOnWriteArrayList<>();
 

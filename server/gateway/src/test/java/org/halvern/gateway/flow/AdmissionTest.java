@@ -14,6 +14,7 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Overload;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.Priority;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -104,6 +105,21 @@ class AdmissionTest {
     assertThat(queued.hasStarted()).isTrue();
     queued.end();
     return queued.outcome;
+  }
+
+  @Test
+  @KnownBug("queries that have started")
+  void aBacklogThatCostsSlightlyMoreKeepsToTheLimit() {
+    admission = new Admission(loop, LONG_QUEUE);
+    List<Query> running = enter(PLACES, "first", LIGHT);
+    List<Query> cheaper = enter(2 * PLACES, "second", LIGHT);
+    List<Query> costlier = enter(2 * PLACES, "third", LIGHT + 1);
+    time.pass(SECOND);
+    running.forEach(Query::end);
+
+    assertThat(Stream.concat(cheaper.stream(), costlier.stream()).filter(Query::hasStarted))
+        .as("queries that have started")
+        .hasSizeLessThanOrEqualTo(PLACES + 1);
   }
 
   @Test

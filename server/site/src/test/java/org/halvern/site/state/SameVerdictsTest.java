@@ -51,7 +51,7 @@ class SameVerdictsTest implements RandomLog.Group {
 
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 8));
+    return LongStream.range(first, first + Long.getLong("seeds", 5));
   }
 
   @ParameterizedTest

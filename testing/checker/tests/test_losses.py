@@ -398,6 +398,28 @@ def an_answer_cannot_be_finished_though_its_site_cannot_have_been_ahead(story: S
 
 
 @plants(Planted, "finishes")
+def a_write_that_was_sent_after_a_snapshot_voids_it(story: Story, planted: bool) -> None:
+    give_up(story, write_under_way=not planted)
+    story.history.all(Answer)[0].body["canBeFinished"] = True
+    story.now += 16
+    story.reply(story.note("b"), NO_ANSWER)
+    ask_again_without_b(story)
+
+
+@plants(Planted, "finishes")
+def a_site_leaves_a_snapshot_that_it_has_served(story: Story, planted: bool) -> None:
+    give_up(story)
+    story.now += 30
+    ask_again_without_b(story).body["missingSites"] += ["a"] * planted
+
+
+def ask_again_without_b(story: Story) -> Answer:
+    again = story.ask_without_b(0, 0, [], 0)
+    again.body["canBeFinished"], again.asked_snapshot = False, again.body["snapshot"]["id"]
+    return again
+
+
+@plants(Planted, "finishes")
 def a_new_query_gets_a_snapshot_that_was_given_up(story: Story, planted: bool) -> None:
     give_up(story)
     again = story.ask_without_b(0, 0, [], 0)

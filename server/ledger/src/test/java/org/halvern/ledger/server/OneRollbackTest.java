@@ -1,7 +1,9 @@
 package org.halvern.ledger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
 import static org.halvern.ledger.server.LedgerCluster.await;
 
@@ -29,6 +31,7 @@ import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.node.http.Json;
 import org.halvern.testkit.Disks;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,33 @@ class OneRollbackTest {
             cluster.serves(keeper)
                 && read("audit").findValuesAsText("act").contains("ledger-forgot"));
     assertThat(read("audit").findValuesAsText("number")).doesNotContainAnyElementsOf(lost);
+  }
+
+  @Test
+  @KnownBug("no issued token is trusted")
+  void aGatewayThatReturnsWithTheMarkOfALostQueryVoidsNoToken() throws IOException {
+    String keeper =
+        forgetAtOne(
+            () -> {
+              cluster.cut = (from, _) -> from.equals("a-1") || from.equals("b-1");
+              assertThatCode(() -> cluster.restart(GATEWAY)).doesNotThrowAnyException();
+              cluster.newest();
+              cluster.cut =
+                  (from, to) -> to.equals(GATEWAY) || !LedgerCluster.LEDGERS.contains(from);
+            });
+    cluster.isolate(GATEWAY);
+    cluster.leader();
+    cluster.restart(keeper);
+    cluster.heal();
+
+    await(
+        () -> {
+          var _ = catchThrowable(cluster.client(GATEWAY)::reach);
+          return cluster.status(cluster.leader()).toString().contains("rebuild-ledger")
+              || catchThrowable(cluster.client(GATEWAY)::reach) == null;
+        });
+
+    assertThat(admin("GET", "tokens", "").body()).doesNotContain("error");
   }
 
   /** Only the node that this returns still has what was done, and it is stopped. */

@@ -56,11 +56,13 @@ final class BatchComparison {
       boolean mayHaveGaps,
       CorrectionJudge judge,
       MergedCorrections merged,
+      MidnightTwins twins,
       @Nullable LegacyRows legacy) {
     static Shared of(
         LoadRequest request,
         NewestRows stored,
         PatientTable patients,
+        MidnightTwins twins,
         @Nullable LegacyRows legacy) {
       var ids = new StoredIds(request.name());
       var unloaded = request.unloadedIn(stored);
@@ -81,6 +83,7 @@ final class BatchComparison {
           request.followsRemoval(),
           new CorrectionJudge(request, stored, corrections),
           new MergedCorrections(request, stored, corrections),
+          twins,
           legacy);
     }
 
@@ -88,6 +91,7 @@ final class BatchComparison {
       return merged.heapBytes()
           + judge.heapBytes()
           + changed.heapBytes()
+          + twins.heapBytes()
           + Held.inEntries(request.order().successors().size());
     }
   }
@@ -130,7 +134,7 @@ final class BatchComparison {
         if (shared.request.isDataSet()) {
           batch.dataSet.take(place++, event);
         } else {
-          batch.takeOfFile(event);
+          batch.takeOfFile(shared.twins.keptApart(event, finder));
         }
       }
       return batch;

@@ -131,15 +131,16 @@ public final class Difference implements Closeable {
   /** Reads the whole load. Refuses it for what {@code --yes} does not override. */
   public void find(Events load, EventStore store, Progress progress) throws IOException {
     try (NewestRows stored = store.newestRows();
+        var twins = new MidnightTwins(folder, this::charge);
         var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
       KeptTables.requireFollows(request, stored);
-      var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
+      var shared = BatchComparison.Shared.of(request, stored, store.patients(), twins, legacy);
       stopIfIdsAreForgotten(shared.unloaded());
       gone = stored.new Marks();
       storedBytes = shared::heapBytes;
       charge();
       try (var visits = new VisitNumbers(shared, folder, this::holdVisits)) {
-        compare(visits.keptApartIn(load), shared, progress);
+        compare(request.isDataSet() ? visits.keptApartIn(load) : twins.withClocksLast(load), shared, progress);
         visitRemarks = visits.remarks();
         removeWhatGoes(shared);
         var traces = new Traces(shared, this::add);

@@ -40,6 +40,7 @@ import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.ChangedIds;
 import org.halvern.site.source.Difference;
+import org.halvern.site.source.MidnightTwins;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;
@@ -221,7 +222,8 @@ public final class BulkLoader {
         var counts = LoadCounts.newBuilder().setEvents(head.size());
         SourceChange whole =
             change.toBuilder().setCounts(counts).setRequest(log.numberOf(id)).build();
-        Logged logged = writer.commit(List.copyOf(head), whole, asked.ownIds());
+        List<Event> all = MidnightTwins.keptApart(List.copyOf(head), state.contents().store());
+        Logged logged = writer.commit(all, whole, asked.ownIds());
         LoadReport saved = commits.report(logged);
         return LoadReport.ofAdded(saved.version(), head.size(), saved.stored());
       }

@@ -35,6 +35,7 @@ public final class EventFileReader implements Closeable {
   private final InputStream input;
   private final String name;
   private final Notation notation;
+  private final SkippedTimes skippedTimes;
   private final int[] positions = new int[LABELS.size()];
 
   private List<String> columns = List.of();
@@ -50,6 +51,7 @@ public final class EventFileReader implements Closeable {
     this.input = input;
     this.name = name;
     this.notation = notation;
+    skippedTimes = new SkippedTimes(notation.zone());
   }
 
   /** Reads rows on several threads. The sink gets their events in order, one at a time. */
@@ -68,7 +70,7 @@ public final class EventFileReader implements Closeable {
           for (Event hint : row.hints) {
             hints.write(hint);
           }
-          sink.write(row.event);
+          sink.write(row.mayHaveTwin ? skippedTimes.keptApart(row.event) : row.event);
         });
     remark = rows.remark();
   }
@@ -122,7 +124,7 @@ public final class EventFileReader implements Closeable {
     }
   }
 
-  private record Read(Event event, List<Event> hints) {}
+  private record Read(Event event, List<Event> hints, boolean mayHaveTwin) {}
 
   /** Makes the events of some rows, on one thread. */
   private final class RowEvents implements Table.Conversion<Read> {
@@ -144,7 +146,7 @@ public final class EventFileReader implements Closeable {
         Event event = read(row, this::byPresentRule);
         boolean mayBeBare = mayHaveBeenBare(row);
         return new Read(
-            event, wasReadOtherwise || mayBeBare ? hintsOf(row, event, mayBeBare) : List.of());
+            event, wasReadOtherwise || mayBeBare ? hintsOf(row, event, mayBeBare) : List.of(), skippedTimes.mayConcern(event) && !hasId(row));
       } catch (BadField e) {
         throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
       }
@@ -165,8 +167,12 @@ public final class EventFileReader implements Closeable {
           : time;
     }
 
+    private boolean hasId(Row row) {
+      return !text(row, Field.ID, CellText::trim).isBlank();
+    }
+
     private boolean mayHaveBeenBare(Row row) {
-      if (!text(row, Field.ID, CellText::trim).isBlank()) {
+      if (hasId(row)) {
         return false;
       }
       for (Field field : NEWER_FIELDS) {

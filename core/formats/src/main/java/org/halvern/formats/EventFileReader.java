@@ -146,7 +146,9 @@ public final class EventFileReader implements Closeable {
         Event event = read(row, this::byPresentRule);
         boolean mayBeBare = mayHaveBeenBare(row);
         return new Read(
-            event, wasReadOtherwise || mayBeBare ? hintsOf(row, event, mayBeBare) : List.of(), skippedTimes.mayConcern(event) && !hasId(row));
+            event,
+            wasReadOtherwise || mayBeBare ? hintsOf(row, event, mayBeBare) : List.of(),
+            skippedTimes.mayConcern(event) && !hasId(row));
       } catch (BadField e) {
         throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
       }

@@ -140,7 +140,10 @@ public final class Difference implements Closeable {
       storedBytes = shared::heapBytes;
       charge();
       try (var visits = new VisitNumbers(shared, folder, this::holdVisits)) {
-        compare(request.isDataSet() ? visits.keptApartIn(load) : twins.withClocksLast(load), shared, progress);
+        compare(
+            request.isDataSet() ? visits.keptApartIn(load) : twins.withClocksLast(load),
+            shared,
+            progress);
         visitRemarks = visits.remarks();
         removeWhatGoes(shared);
         var traces = new Traces(shared, this::add);

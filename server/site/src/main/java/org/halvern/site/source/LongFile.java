@@ -23,7 +23,8 @@ final class LongFile implements Closeable {
   private long count;
 
   LongFile(Path folder) throws IOException {
-    file = FileChannel.open(Files.createTempFile(folder, "longs", null), READ, WRITE, DELETE_ON_CLOSE);
+    file =
+        FileChannel.open(Files.createTempFile(folder, "longs", null), READ, WRITE, DELETE_ON_CLOSE);
     out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
   }
 
@@ -35,7 +36,8 @@ final class LongFile implements Closeable {
   /** Once all are written. */
   void forEach(LongConsumer action) throws IOException {
     out.flush();
-    var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
+    var in =
+        new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
     for (long read = 0; read < count; read++) {
       action.accept(in.readLong());
     }

@@ -157,7 +157,8 @@ public final class MidnightTwins implements Closeable {
     return yields && EventFields.hasIdOfItsContent(sent) ? sent.withId(twinId) : sent;
   }
 
-  private static boolean isIdOfTheOther(Event sent, Form form, LongHashSet lone, NewestRows.Finder finder) {
+  private static boolean isIdOfTheOther(
+      Event sent, Form form, LongHashSet lone, NewestRows.Finder finder) {
     Optional<Event> stored = finder.find(sent.id()).map(Row::event);
     boolean isCorrected = stored.filter(row -> row.revision() > 1 || row.deleted()).isPresent();
     Form first =

@@ -181,7 +181,9 @@ final class Traces {
   /** The revisions of an id that a feed chose may come in any order. */
   private static boolean hasDerivedId(Event row) {
     return CorrectedIds.mayBeOfDataSet(row.id())
-        && (!Differences.tableOf(row).isEmpty() || EventFields.hasIdOfItsContent(row) || MidnightTwins.hasIdOfTwin(row));
+        && (!Differences.tableOf(row).isEmpty()
+            || EventFields.hasIdOfItsContent(row)
+            || MidnightTwins.hasIdOfTwin(row));
   }
 
   private void leave(String id, String code) {

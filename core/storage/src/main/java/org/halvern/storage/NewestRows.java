@@ -249,6 +249,19 @@ public final class NewestRows implements AutoCloseable {
     }
   }
 
+  /**
+   * Passes on rows' ids, also of those that were removed or revised. Compaction drops such rows at
+   * its own pace, so another replica may lack them.
+   */
+  public void forEachId(SourceRows of, boolean onlyGone, Consumer<String> action) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      of.in(layer, patients, row -> !onlyGone || !standing.stands(source, row))
+          .forEach((int row) -> action.accept(source.id(row)));
+    }
+  }
+
   /** Passes on the ids of some patients' events, stored or waiting. */
   @Decided
   public void forEachIdOf(RoaringBitmap somePatients, Consumer<String> action) {

@@ -51,7 +51,7 @@ public record Original(
     boolean isWatched,
     List<String> laterForms)
     implements ControlRow {
-  private static final String TAG = "original";
+  public static final String TAG = "original";
 
   private static final String MARK_TAG = "mark";
   private static final String FIELDS_TAG = "fields";
@@ -119,6 +119,21 @@ public record Original(
     return details.tags().containsKey(TAG);
   }
 
+  /** False unless these are the details of one that {@link #hasLeft}. */
+  public static boolean hasLeftIn(Details details) {
+    return details.tags().getOrDefault(TAG, "").endsWith(" " + true);
+  }
+
+  /** The id, and that of the corrected event if it may be the {@link #rowIdOf} one. */
+  public static List<String> idsIn(String rowId) {
+    return rowId.endsWith(ID_END) ? List.of(rowId, correctedIdOf(rowId)) : List.of(rowId);
+  }
+
+  private static String correctedIdOf(String rowId) {
+    String end = rowId.endsWith(OF_OWN_ID + ID_END) ? OF_OWN_ID + ID_END : ID_END;
+    return rowId.substring(0, rowId.length() - end.length());
+  }
+
   public static Optional<Original> in(Event row) {
     return ControlRow.in(row, Original.class);
   }
@@ -131,10 +146,9 @@ public record Original(
     if (words.size() != 6) {
       return Optional.empty();
     }
-    String end = row.id().endsWith(OF_OWN_ID + ID_END) ? OF_OWN_ID + ID_END : ID_END;
     return Optional.of(
         new Original(
-            row.id().substring(0, row.id().length() - end.length()),
+            correctedIdOf(row.id()),
             row.details().source(),
             row.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
             words.get(0),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.FormerValue;
@@ -37,6 +38,7 @@ final class BatchComparison {
    * @param overtaken the source's rows that go unless they are kept, even with no replace
    * @param retold rows that go, whose events the load stores again
    * @param claimed the rows whose ids the load has given to its events, or told of as superseded
+   * @param corrected the rows of sources that an event file corrects
    * @param mayHaveGaps whether an unloaded correction may have left a gap in a resource's ids
    * @param legacy null unless the load takes its place
    */
@@ -50,6 +52,7 @@ final class BatchComparison {
       NewestRows.Marks overtaken,
       NewestRows.Marks retold,
       NewestRows.Marks claimed,
+      NewestRows.Marks corrected,
       ChangedEvents changed,
       UnloadedRows unloaded,
       StoredCorrections corrections,
@@ -63,10 +66,12 @@ final class BatchComparison {
         NewestRows stored,
         PatientTable patients,
         MidnightTwins twins,
-        @Nullable LegacyRows legacy) {
+        @Nullable LegacyRows legacy,
+        Newcomers newcomers,
+        LongConsumer holds) {
       var ids = new StoredIds(request.name());
       var unloaded = request.unloadedIn(stored);
-      var corrections = new StoredCorrections(request, stored, unloaded);
+      var corrections = new StoredCorrections(request, stored, unloaded, holds);
       return new Shared(
           request,
           request.isFreshIn(stored),
@@ -77,11 +82,12 @@ final class BatchComparison {
           stored.new Marks(),
           stored.new Marks(),
           stored.new Marks(),
+          stored.new Marks(),
           new ChangedEvents(),
           unloaded,
           corrections,
           request.followsRemoval(),
-          new CorrectionJudge(request, stored, corrections),
+          new CorrectionJudge(request, stored, corrections, newcomers, holds),
           new MergedCorrections(request, stored, corrections),
           twins,
           legacy);
@@ -90,6 +96,7 @@ final class BatchComparison {
     long heapBytes() {
       return merged.heapBytes()
           + judge.heapBytes()
+          + corrections.heapBytes()
           + changed.heapBytes()
           + twins.heapBytes()
           + Held.inEntries(request.order().successors().size());
@@ -180,8 +187,7 @@ final class BatchComparison {
     if (sent.revision() > 1 && (sent.deleted() || CorrectedIds.mayBeOfDataSet(sent.id()))) {
       finder
           .find(sent.id())
-          .map(Row::event)
-          .filter(old -> old.revision() < sent.revision())
+          .filter(old -> old.event().revision() < sent.revision())
           .ifPresent(old -> noteCorrected(old, sent));
     }
     compare(sent);
@@ -200,7 +206,8 @@ final class BatchComparison {
     throw new Refusal(Refusal.Kind.CONFLICT, reason);
   }
 
-  private void noteCorrected(Event old, Event sent) {
+  private void noteCorrected(Row row, Event sent) {
+    Event old = row.event();
     boolean isOfSource = Original.isDue(old) || (Original.isOfExtract(old) && !request.replaces());
     FormerValues.objectionTo(sent, old, this::isStored)
         .or(
@@ -212,7 +219,11 @@ final class BatchComparison {
       findings.corrected.add(SourceNames.LEGACY);
     } else if (isOfSource) {
       findings.corrected.add(old.details().source());
-      shared.corrections.note(RowFields.originalOf(old));
+      if (shared.corrected.add(row)) {
+        RowFields.originalOf(old)
+            .rowAfter(finder.find(Original.rowIdOf(old.id())).map(Row::event))
+            .ifPresent(newEvents::add);
+      }
     }
   }
 

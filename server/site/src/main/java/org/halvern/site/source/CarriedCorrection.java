@@ -32,6 +32,16 @@ record CarriedCorrection(
   /** Stands for the digest of a field that both have changed, so that it never looks untouched. */
   private static final String CONTESTED = "-";
 
+  /** Whether to {@link #follow} this event of a table's row would change nothing. */
+  static boolean isAsItWas(Event correction, Original original, Event today) {
+    return today.id().equals(correction.id())
+        && original.mark().isEmpty()
+        && Original.hadCode(today, original.code())
+        && original.fields().equals(new RowFields(today).stored())
+        && flawOf(correction).isEmpty()
+        && DerivedTags.withoutStaleZero(today, correction).equals(correction);
+  }
+
   /**
    * @param add is given a correction for each code that the row has gained
    */

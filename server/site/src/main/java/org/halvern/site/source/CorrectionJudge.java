@@ -3,8 +3,8 @@ package org.halvern.site.source;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ import org.halvern.site.state.RowFields;
 import org.halvern.site.state.Sources;
 import org.halvern.site.state.Suspects;
 import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.SourceRows;
 
 /**
@@ -43,17 +45,39 @@ import org.halvern.storage.SourceRows;
  * date or value.
  */
 final class CorrectionJudge {
+  /** In an index whose tables are being doubled. */
+  private static final int BYTES_IN_REACH = 56;
+
+  /** A corrected row's digests and keys, with the lines that name it. */
+  private static final int ENTRIES_PER_ROW = 12;
+
   /**
    * @param keysOfDate those of the row's keys that are of a code and its date
    */
   private record Corrected(Original original, LeftRow row, List<String> keysOfDate) {}
 
+  /**
+   * The corrected rows that a new event may be.
+   *
+   * @param lacking those that the load should have had, and has not
+   * @param kept those that a delta has only from the kept rows
+   * @param copied those of resources that it has, and may have again under another id
+   */
+  private record Doubts(List<Corrected> lacking, List<Corrected> kept, List<Corrected> copied) {}
+
   private final LoadRequest request;
   private final NewestRows stored;
   private final StoredCorrections corrections;
 
-  /** The corrected rows that the last extract had, or that are watched for, by their ids. */
-  private final Map<String, Corrected> corrected = new LinkedHashMap<>();
+  /**
+   * By the {@link Held#keyOf keys} of their ids, the corrections whose rows the last extract had,
+   * or are watched for. They add up for the life of a source, so no more is held of those that the
+   * load merely meets.
+   */
+  private final NewestRows.Index inReach;
+
+  /** For those of them that have no stored one. */
+  private final Map<String, Original> recalled = new HashMap<>();
 
   /** The events that the load leaves out for live corrections, by the ids of those. */
   private final Map<String, List<Event>> carried = new ConcurrentHashMap<>();
@@ -61,7 +85,10 @@ final class CorrectionJudge {
   /** By their ids, the corrected events of resources as the load has them. */
   private final Map<String, Event> seen = new ConcurrentHashMap<>();
 
-  private final LongAdder carriedBytes = new LongAdder();
+  /** The live corrections whose rows the load has as they were, so that nothing follows. */
+  private final IdSet unchanged = new IdSet();
+
+  private final LongAdder heldBytes = new LongAdder();
 
   /** By the ids or the {@link #endOf ends} that retracted rows may gain, their retractions. */
   private final Map<String, String> retractedBefore = new ConcurrentHashMap<>();
@@ -94,9 +121,14 @@ final class CorrectionJudge {
   private final JoinedStays joinedStays;
   private final CodesAsWritten codesAsWritten = new CodesAsWritten();
   private final OutdatedCodes outdatedCodes;
-  private final Suspects ofNewEvents;
+  private final Newcomers newcomers;
   private final Suspects ofNewRows;
-  private final Suspects ofDelta;
+
+  /** It knows of the new events only once the load is compared. */
+  private Suspects ofNewEvents;
+
+  /** How many rows that has been asked about. */
+  private int inDoubt;
 
   /** The places in the load of the events that the site has under no id. */
   private final BitSet newRows = new BitSet();
@@ -109,7 +141,17 @@ final class CorrectionJudge {
 
   private boolean suspectsNewRows;
 
-  CorrectionJudge(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
+  /**
+   * @param holds is told the heap that it takes, as that grows
+   */
+  CorrectionJudge(
+      LoadRequest request,
+      NewestRows stored,
+      StoredCorrections corrections,
+      Newcomers newcomers,
+      LongConsumer holds) {
+    this.newcomers = newcomers;
+    inReach = stored.new Index();
     this.request = request;
     this.stored = stored;
     this.corrections = corrections;
@@ -123,23 +165,37 @@ final class CorrectionJudge {
             row -> traceFirstRelease(row.event(), finder),
             _ -> {});
       }
+      Consumer<Row> considerAndCharge =
+          row -> {
+            consider(row, finder);
+            holds.accept(corrections.heapBytes() + heapBytes());
+          };
       if (!corrections.isEmpty()
           && (request.holdsRows() || request.removesRows() || request.followsRemoval())) {
-        stored.scanCorrections(
-            CorrectedIds::mayBeOfDataSet, row -> consider(row.event(), finder), _ -> {});
+        IdSet ofOthers = corrections.scan().ofOtherSources();
+        corrections
+            .scan()
+            .forEach(
+                StoredCorrections.OF_DATA_SETS,
+                row -> {
+                  if (!ofOthers.contains(row.event().id())) {
+                    considerAndCharge.accept(row);
+                  }
+                });
       }
       if (mayFollowEventFiles()) {
-        stored.scanCorrections(
-            id -> !CorrectedIds.mayBeOfDataSet(id),
-            row -> considerOwnId(row.event(), finder),
-            _ -> {});
+        corrections
+            .scan()
+            .forEach(
+                id -> !CorrectedIds.mayBeOfDataSet(id),
+                row -> {
+                  if (OutrankedRow.isCorrection(row.event())) {
+                    considerAndCharge.accept(row);
+                  }
+                });
       }
     }
-    List<LeftRow> known =
-        corrected.values().stream().flatMap(one -> Stream.of(one.row, asKept(one))).toList();
-    ofNewEvents =
-        suspectsOf(Stream.concat(known.stream(), withoutRows.leftEarlier().stream()).toList());
-    ofDelta = suspectsOf(known);
+    ofNewEvents = suspectsOf(List.of());
     ofNewRows = suspectsOf(old);
   }
 
@@ -185,42 +241,63 @@ final class CorrectionJudge {
         || !request.order().insteadOf().isEmpty();
   }
 
-  private void considerOwnId(Event revised, NewestRows.Finder finder) {
-    if (OutrankedRow.isCorrection(revised)) {
-      consider(revised, finder);
-    }
-  }
-
-  private void consider(Event correction, NewestRows.Finder finder) {
+  private void consider(Row found, NewestRows.Finder finder) {
+    Event correction = found.event();
     String id = correction.id();
+    Optional<Original> kept = StoredCorrections.storedOriginal(finder, id);
     Original original =
-        StoredCorrections.storedOriginal(finder, id)
-            .or(() -> recall(correction, finder))
-            .filter(request::isOwn)
-            .orElse(null);
+        kept.or(() -> recall(correction, finder)).filter(request::isOwn).orElse(null);
     if (original != null && isOfResources()) {
       codesAsWritten.watch(original, correction);
       outdatedCodes.note(correction);
+      heldBytes.add(Held.inEntries(ENTRIES_PER_ROW / 2));
     }
     if (original != null && original.hasLeft()) {
       withoutRows.noteLeftEarlier(
           Suspects.leftRow(original, correction, isOfResources()), correction);
+      patientsOf(original, correction).forEach(newcomers::watch);
     }
     if (original == null || !isInReach(original)) {
       return;
     }
-    List<String> keysOfDate = Suspects.keysOfDate(original, correction);
-    LeftRow row =
-        mayHaveLeftBefore(original) || inStaysOfOthers.contains(id)
-            ? new LeftRow(id, keysWatched(original, keysOfDate))
-            : asLeaving(original, correction);
-    corrected.put(id, new Corrected(original, row, keysOfDate));
+    inReach.put(Held.keyOf(id), found);
+    if (kept.isEmpty()) {
+      recalled.put(id, original);
+    }
+    patientsOf(original, correction).forEach(newcomers::watch);
     if (isOfResources() && !original.hasLeft()) {
       joinedStays.watch(correction);
     }
     if (correction.deleted() && original.code().equals(Original.digestOf(Codes.STAY))) {
       withRetractedStay.add(original.patient());
     }
+  }
+
+  /** The digests of those whose new events may be the row in another form. */
+  private static Stream<String> patientsOf(Original row, Event correction) {
+    return Stream.concat(
+        row.forms().map(Original::patient),
+        Stream.of(correction).filter(live -> !live.deleted()).map(Original::patientOf));
+  }
+
+  private boolean hasInReach(String id) {
+    return inReach.get(Held.keyOf(id)).stream().anyMatch(row -> row.event().id().equals(id));
+  }
+
+  /** For a correction in reach, as it was before the load. */
+  private Original originalOf(String id, NewestRows.Finder finder) {
+    Original known = recalled.get(id);
+    return known != null ? known : StoredCorrections.storedOriginal(finder, id).orElseThrow();
+  }
+
+  private Corrected corrected(Original original, Event correction) {
+    String id = correction.id();
+    List<String> keysOfDate = Suspects.keysOfDate(original, correction);
+    LeftRow row =
+        mayHaveLeftBefore(original) || inStaysOfOthers.contains(id)
+            ? new LeftRow(id, keysWatched(original, keysOfDate))
+            : asLeaving(original, correction);
+    return new Corrected(original, row, keysOfDate);
   }
 
   /** A table's row has no lasting identity, so all of it but its patient may change at once. */
@@ -377,10 +454,7 @@ final class CorrectionJudge {
               && withRetractedStay.contains(Original.patientOf(event)))) {
         gains.add(event);
       }
-      ofNewEvents.noteNew(event, codesAsWritten.formerKeysOf(event));
-      if (!isOnlyKept) {
-        ofDelta.noteNew(event);
-      }
+      newcomers.note(event, isOnlyKept);
     }
   }
 
@@ -391,31 +465,40 @@ final class CorrectionJudge {
 
   /** An event file has this id. Any thread may call it. */
   void noteInFile(String id) {
-    if (corrected.containsKey(id)) {
+    if (hasInReach(id)) {
       corrections.noteMet(id);
     }
   }
 
   /** The load leaves the event out for the correction. Any thread may call it. */
-  void noteLeftOut(Event correction, Event event) {
-    Corrected known = corrected.get(correction.id());
+  void noteLeftOut(Event correction, Event event, NewestRows.Finder finder) {
+    boolean matters = isOfResources() || !correction.deleted() || event.code().equals(Codes.STAY);
+    Original known =
+        matters && hasInReach(correction.id()) ? originalOf(correction.id(), finder) : null;
     if (known != null
         && isOfResources()
-        && CodesAsWritten.isSameCode(known.original, event)
+        && CodesAsWritten.isSameCode(known, event)
         && seen.putIfAbsent(correction.id(), event) == null) {
-      carriedBytes.add(Held.inEvent(event) + Held.inEntries(1));
+      heldBytes.add(Held.inEvent(event) + Held.inEntries(1));
     }
-    if (!correction.deleted()) {
+    if (known != null && !correction.deleted() && isAsItWas(correction, known, event)) {
+      unchanged.add(correction.id());
+    } else if (!correction.deleted()) {
       carried.computeIfAbsent(correction.id(), _ -> new CopyOnWriteArrayList<>()).add(event);
-      carriedBytes.add(Held.inEvent(event) + Held.inEntries(1));
+      heldBytes.add(Held.inEvent(event) + Held.inEntries(1));
     } else if (known != null
         && event.code().equals(Codes.STAY)
         && request.followsKeptRowsOf(Differences.tableOf(event))
-        && !new RowFields(known.original.fields())
-            .get(RowField.END)
-            .equals(RowField.END.digestOf(event))) {
+        && !new RowFields(known.fields()).get(RowField.END).equals(RowField.END.digestOf(event))) {
       event.atEnd().ifPresent(end -> retractedBefore.put(endOf(end), correction.id()));
     }
+  }
+
+  private boolean isAsItWas(Event correction, Original original, Event event) {
+    return !isOfResources()
+        && !recalled.containsKey(correction.id())
+        && request.followsKeptRowsOf(Differences.tableOf(event))
+        && CarriedCorrection.isAsItWas(correction, original, event);
   }
 
   /** The event with this id comes from a resource of which all others left its patient. */
@@ -440,7 +523,14 @@ final class CorrectionJudge {
   }
 
   long heapBytes() {
-    return carriedBytes.sum() + Held.inEntries(resources.size()) + withoutRows.heapBytes();
+    return heldBytes.sum()
+        + (long) BYTES_IN_REACH * inReach.size()
+        + Held.inEntries(resources.size(), withRetractedStay.size(), onlyKept.size())
+        + Held.inEntries(ofAnySource.size(), unloaded.size(), inStaysOfOthers.size())
+        + ENTRIES_PER_ROW * Held.inEntries(recalled.size(), old.size(), inDoubt)
+        + unchanged.heapBytes()
+        + newcomers.heapBytes()
+        + withoutRows.heapBytes();
   }
 
   private static String endOf(Event last) {
@@ -457,38 +547,57 @@ final class CorrectionJudge {
    *
    * @param isRenumbered whether the load gives all of a table's rows new ids
    * @param add is given the corrections that the load makes for further codes of corrected rows
+   * @param charge is run as its heap grows
+   * @return the list of the corrections whose rows have left
    */
-  void judge(ReplacedPatients replaced, Predicate<String> isRenumbered, Consumer<Event> add) {
+  List<String> judge(
+      ReplacedPatients replaced,
+      Predicate<String> isRenumbered,
+      Consumer<Event> add,
+      Runnable charge) {
+    var doubts = new Doubts(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     List<LeftRow> doubted = new ArrayList<>();
     List<LeftRow> kept = new ArrayList<>();
     Set<String> lacking = new HashSet<>();
+    Suspects ofDelta;
     try (NewestRows.Finder finder = stored.new Finder()) {
-      carried.forEach((id, leftOut) -> follow(id, leftOut, finder, add));
+      carried.forEach(
+          (id, leftOut) -> {
+            if (!unchanged.contains(id)) {
+              follow(id, leftOut, finder, add);
+              charge.run();
+            }
+          });
       seen.forEach(
           (id, event) ->
               corrections
                   .originalOf(finder, id)
                   .map(row -> row.seenAs(event))
                   .ifPresent(corrections::note));
-      for (Corrected one : corrected.values()) {
+      inReach.forEach(
+          row -> {
+            sortOut(row.event(), replaced, finder, doubts);
+            inDoubt = doubts.kept.size() + doubts.lacking.size() + doubts.copied.size();
+            charge.run();
+          });
+      doubts.kept.forEach(one -> kept.add(asKept(one)));
+      ofDelta = suspectsOf(kept);
+      findSuspects(doubts, ofDelta);
+      for (Corrected one : doubts.lacking) {
         String id = one.row.id();
-        if (onlyKept.contains(id)
-            && request.order().mode() == LoadOrder.Mode.ADD
-            && !isOfResources()) {
-          kept.add(asKept(one));
-        } else if (!corrections.wasMet(id)
-            && (!request.isOfSomePatients() || replaced.hasPatientOf(one.original.lastForm()))) {
-          doubted.add(one.row);
-          lacking.add(id);
-          noteLeft(one, finder);
-          if (isRenumbered.test(one.original.table())
-              && corrections.find(finder, id).filter(Event::isErased).isEmpty()) {
-            stopIfInAnotherPart(one);
-          }
-        } else if (mayBeCopied(one.original)) {
-          doubted.add(new LeftRow(id, one.original.forms().map(Suspects::keyOfCopy).toList()));
+        doubted.add(one.row);
+        lacking.add(id);
+        noteLeft(one, finder);
+        if (isRenumbered.test(one.original.table())
+            && corrections.find(finder, id).filter(Event::isErased).isEmpty()) {
+          stopIfInAnotherPart(one);
         }
+        charge.run();
       }
+    }
+    for (Corrected one : doubts.copied) {
+      doubted.add(
+          new LeftRow(one.row.id(), one.original.forms().map(Suspects::keyOfCopy).toList()));
     }
     new DealtCorrections(request, corrections, lacking, seen).stopIfAny(stored);
     outdatedCodes.stopIfAny(corrections, carried);
@@ -496,6 +605,41 @@ final class CorrectionJudge {
     ofNewEvents.stopsFor(doubted).forEach(request::stop);
     ofDelta.stopsFor(kept).forEach(request::stop);
     stopForOldRows();
+    return withoutRows.remark(ofNewEvents, corrections::wasMet).stream().toList();
+  }
+
+  private void sortOut(
+      Event correction, ReplacedPatients replaced, NewestRows.Finder finder, Doubts doubts) {
+    String id = correction.id();
+    boolean isKept =
+        onlyKept.contains(id) && request.order().mode() == LoadOrder.Mode.ADD && !isOfResources();
+    if (!isKept && !isOfResources() && corrections.wasMet(id)) {
+      return;
+    }
+    Original original = originalOf(id, finder);
+    if (isKept) {
+      doubts.kept.add(corrected(original, correction));
+    } else if (!corrections.wasMet(id)
+        && (!request.isOfSomePatients() || replaced.hasPatientOf(original.lastForm()))) {
+      doubts.lacking.add(corrected(original, correction));
+    } else if (mayBeCopied(original)
+        && patientsOf(original, correction).anyMatch(newcomers::hasAnyOf)) {
+      doubts.copied.add(corrected(original, correction));
+    }
+  }
+
+  private void findSuspects(Doubts doubts, Suspects ofDelta) {
+    Stream<LeftRow> known =
+        Stream.concat(doubts.lacking.stream(), doubts.copied.stream())
+            .flatMap(one -> Stream.of(one.row, asKept(one)));
+    ofNewEvents = suspectsOf(Stream.concat(known, withoutRows.leftEarlier().stream()).toList());
+    newcomers.drain(
+        (event, isOnlyKept) -> {
+          ofNewEvents.noteNew(event, codesAsWritten.formerKeysOf(event));
+          if (!isOnlyKept) {
+            ofDelta.noteNew(event);
+          }
+        });
   }
 
   private void stopForOldRows() {
@@ -507,11 +651,6 @@ final class CorrectionJudge {
     if (suspectsNewRows) {
       request.stop(ofNewRows.stopForUnknown(unlike));
     }
-  }
-
-  /** Lists the corrections whose rows have left, once the load is judged. */
-  List<String> remarks() {
-    return withoutRows.remark(ofNewEvents, corrections::wasMet).stream().toList();
   }
 
   /** A server may give a resource again under a new id, and keep the old one. */

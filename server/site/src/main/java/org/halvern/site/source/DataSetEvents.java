@@ -415,7 +415,7 @@ final class DataSetEvents {
     }
     stopIfUnderFormerName(correction, event);
     Original original = corrections.noteMet(batch.finder, correction, event);
-    shared.judge().noteLeftOut(correction, event);
+    shared.judge().noteLeftOut(correction, event, batch.finder);
     // Under a superseded id, its notice has the mark.
     String mark = correction.id().equals(event.id()) ? original.mark() : "";
     if (request.isOwn(original)) {

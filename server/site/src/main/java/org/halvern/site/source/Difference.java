@@ -132,9 +132,11 @@ public final class Difference implements Closeable {
   public void find(Events load, EventStore store, Progress progress) throws IOException {
     try (NewestRows stored = store.newestRows();
         var twins = new MidnightTwins(folder, this::charge);
-        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
+        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null;
+        var newcomers = new Newcomers(folder)) {
       KeptTables.requireFollows(request, stored);
-      var shared = BatchComparison.Shared.of(request, stored, store.patients(), twins, legacy);
+      var shared =
+          BatchComparison.Shared.of(request, stored, store.patients(), twins, legacy, newcomers, holds);
       stopIfIdsAreForgotten(shared.unloaded());
       gone = stored.new Marks();
       storedBytes = shared::heapBytes;
@@ -152,8 +154,8 @@ public final class Difference implements Closeable {
         lostIds = traces.lost();
         shared.merged().follow(stored);
         visits.followWithMovedCorrections();
-        shared.judge().judge(findings.replaced, this::isRenumbered, this::add);
-        correctionRemarks = shared.judge().remarks();
+        correctionRemarks =
+            shared.judge().judge(findings.replaced, this::isRenumbered, this::add, this::charge);
         dropped.noteCorrectionsWithoutRows(correctionRemarks);
         candidates = shared.judge().candidates();
       }

@@ -1,6 +1,7 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.Accountable;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import org.halvern.model.Event;
 
@@ -10,6 +11,11 @@ final class Held {
   private static final int BYTES_PER_ENTRY = 160;
 
   private Held() {}
+
+  /** Stands for an id or a digest in a table of numbers. */
+  static long keyOf(String text) {
+    return Hashing.komihash5_0().hashCharsToLong(text);
+  }
 
   static long inEntries(int... counts) {
     return BYTES_PER_ENTRY * Arrays.stream(counts).asLongStream().sum();

@@ -33,6 +33,7 @@ final class MergedCorrections {
   private final LoadRequest request;
   private final StoredCorrections corrections;
   private final List<Corrected> live = new ArrayList<>();
+  private long liveBytes;
 
   /** The {@link Records} that their resources named. */
   private final Set<String> named;
@@ -74,6 +75,7 @@ final class MergedCorrections {
     if (request.isOwn(original)
         && (!original.record().isEmpty() || request.successorOf(correction.patient()) != null)) {
       live.add(new Corrected(correction, original, known.isPresent()));
+      liveBytes += 2 * Held.inEvent(correction);
     }
   }
 
@@ -85,8 +87,7 @@ final class MergedCorrections {
   }
 
   long heapBytes() {
-    return Held.inEntries(records.size())
-        + live.stream().mapToLong(row -> 2 * Held.inEvent(row.correction)).sum();
+    return Held.inEntries(records.size()) + liveBytes;
   }
 
   /** Moves those that have not moved with their resources. */

@@ -35,7 +35,10 @@ record OutrankedRow(
         .ifPresent(
             last -> {
               lostChange(last).ifPresent(this::stop);
-              corrections.note(RowFields.originalOf(row));
+              Original now = RowFields.originalOf(row);
+              if (corrections.originalOf(finder, row.id()).filter(now::equals).isEmpty()) {
+                corrections.note(now);
+              }
             });
   }
 

@@ -1,8 +1,6 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.LongHashSet;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import org.halvern.formats.source.Original;
 import org.halvern.model.Refusal;
 import org.halvern.storage.PatientTable;
@@ -10,8 +8,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The list of a load that replaces only some patients. For one thread at a time. */
 final class ReplacedPatients {
-  private static final Hasher64 HASH = Hashing.komihash5_0();
-
   /** Those whom the site knows. */
   private final RoaringBitmap numbers = new RoaringBitmap();
 
@@ -21,14 +17,14 @@ final class ReplacedPatients {
   private final LongHashSet withEvents = new LongHashSet();
 
   void noteListed(String patient, int number) {
-    listed.add(keyOf(Original.digestOf(patient)));
+    listed.add(Held.keyOf(Original.digestOf(patient)));
     if (number != PatientTable.ABSENT) {
       numbers.add(number);
     }
   }
 
   void noteEventOf(String patient) {
-    withEvents.add(keyOf(Original.digestOf(patient)));
+    withEvents.add(Held.keyOf(Original.digestOf(patient)));
   }
 
   void add(ReplacedPatients more) {
@@ -52,14 +48,10 @@ final class ReplacedPatients {
   }
 
   boolean hasPatientOf(Original row) {
-    return listed.contains(keyOf(row.patient()));
+    return listed.contains(Held.keyOf(row.patient()));
   }
 
   long heapBytes() {
     return Held.inTables(listed, withEvents);
-  }
-
-  private static long keyOf(String digest) {
-    return HASH.hashCharsToLong(digest);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.halvern.site.state.UnloadedRows;
 import org.halvern.storage.IdKind;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.SourceRows;
 
 /**
  * The corrections by id that outrank one load of a data set. An event's stored id depends on its
@@ -39,6 +41,14 @@ import org.halvern.storage.NewestRows.Row;
 public final class StoredCorrections {
   static final IdKind OF_DATA_SETS = new IdKind(CorrectedIds::mayBeOfDataSet);
 
+  /** In a table that is being doubled, and in {@link CorrectionScan#ofOtherSources}. */
+  private static final int BYTES_PER_KEY = 48;
+
+  /** An {@link Original} has a dozen texts, and an {@link Edit} two events. */
+  private static final int ENTRIES_PER_CHANGE = 6;
+
+  private final CorrectionScan scan;
+  private long keyBytes;
   private final LoadRequest request;
   private final UnloadedRows unloaded;
   private final CorrectedIds keys;
@@ -54,7 +64,7 @@ public final class StoredCorrections {
   private final Map<StoredIds, String> rivals = new HashMap<>();
 
   /** The ids of the corrections whose events the load has. */
-  private final Set<String> met = ConcurrentHashMap.newKeySet();
+  private final IdSet met = new IdSet();
 
   /** What is to be stored, by the id of the correction. */
   private final Map<String, Original> originals = new ConcurrentHashMap<>();
@@ -62,14 +72,15 @@ public final class StoredCorrections {
   /** The corrections that get their next revision, by id. */
   private final Map<String, Edit> revised = new ConcurrentHashMap<>();
 
-  StoredCorrections(LoadRequest request, NewestRows stored, UnloadedRows unloaded) {
+  /**
+   * @param holds is told the heap that it takes, as that grows
+   */
+  StoredCorrections(
+      LoadRequest request, NewestRows stored, UnloadedRows unloaded, LongConsumer holds) {
     this.request = request;
     this.unloaded = unloaded;
-    keys = request.name().isEmpty() ? CorrectedIds.NONE : keysIn(stored, waiting::add);
-    if (request.removesRows() && !(request.isDataSet() && request.order().insteadOf().isEmpty())) {
-      // An event file's rows may have ids of any form.
-      stored.scanCorrections(id -> !CorrectedIds.mayBeOfDataSet(id), _ -> {}, waiting::add);
-    }
+    scan = new CorrectionScan(request, stored, unloaded);
+    keys = request.name().isEmpty() ? CorrectedIds.NONE : findKeys(stored, holds);
     if (!keys.isEmpty() && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       stored.scanCorrections(
           id -> id.endsWith(StoredIds.DISPLACED),
@@ -88,6 +99,44 @@ public final class StoredCorrections {
     if (!request.order().insteadOf().isEmpty()) {
       requireNoPartForEmptied(stored);
     }
+  }
+
+  private CorrectedIds findKeys(NewestRows stored, LongConsumer holds) {
+    var found = new CorrectedIds.Builder();
+    scan.forEach(
+        OF_DATA_SETS,
+        row -> {
+          found.add(row.event().id());
+          keyBytes += BYTES_PER_KEY;
+          holds.accept(keyBytes);
+        });
+    // An event file's rows may have ids of any form.
+    boolean wantsAll =
+        request.removesRows() && !(request.isDataSet() && request.order().insteadOf().isEmpty());
+    stored.scanWaiting(
+        SourceRows.ALL,
+        row -> {
+          String id = row.event().id();
+          boolean isOfDataSet = CorrectedIds.mayBeOfDataSet(id);
+          if (row.event().revision() > 1 && (isOfDataSet || wantsAll)) {
+            waiting.add(id);
+          }
+          if (row.event().revision() > 1 && isOfDataSet) {
+            found.add(id);
+          }
+        });
+    return found.build();
+  }
+
+  CorrectionScan scan() {
+    return scan;
+  }
+
+  long heapBytes() {
+    return keyBytes
+        + met.heapBytes()
+        + Held.inEntries(waiting.size(), displaced.size())
+        + ENTRIES_PER_CHANGE * Held.inEntries(originals.size(), revised.size());
   }
 
   private void requireNoPartForEmptied(NewestRows stored) {

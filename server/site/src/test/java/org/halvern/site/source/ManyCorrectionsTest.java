@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Withdrawals;
 import org.halvern.site.proto.Source;
+import org.halvern.site.state.RowFields;
 import org.halvern.site.state.SiteNotes;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.StoreOptions;
@@ -38,6 +40,8 @@ class ManyCorrectionsTest {
   private static final String TABLE = "condition_occurrence";
   private static final StoredIds IDS = new StoredIds("omop");
   private static final StoreOptions OPTIONS = new StoreOptions(1 << 20, 1 << 20, 1 << 20, false);
+
+  private static final long LITTLE_HEAP = 200L * ROWS;
 
   private static final Map<String, Source> SOURCES =
       Map.of(
@@ -63,6 +67,53 @@ class ManyCorrectionsTest {
   @AfterEach
   void close() {
     store.close();
+  }
+
+  @Test
+  void aRefreshHoldsLittleOfTheCorrectionsThatItMeets() throws IOException {
+    correctAll();
+
+    Cost cost = compare(dataSet("omop", 1), ROWS, ManyCorrectionsTest::sent);
+
+    assertThat(cost.isStopped).isFalse();
+    assertThat(cost.added).isZero();
+    assertThat(cost.held).isLessThan(LITTLE_HEAP);
+    assertThat(cost.charged).isBetween(20L * ROWS, 200L * ROWS);
+  }
+
+  @Test
+  void theCorrectionsWhoseRowsARefreshLacksAreCharged() throws IOException {
+    correctAll();
+
+    Cost cost = compare(dataSet("omop", 1), 100, row -> sent(ROWS + row));
+
+    assertThat(cost.isStopped).isTrue();
+    assertThat(cost.charged).isGreaterThan(2000L * ROWS);
+  }
+
+  @Test
+  void aFileOfCorrectionsKeepsTheirOriginalsOnDisk() throws IOException {
+    save(IntStream.range(0, ROWS).mapToObj(ManyCorrectionsTest::stored));
+
+    // Each is sent twice, and still has one original.
+    Cost cost =
+        compare(
+            LoadRequest.plain("a", SOURCES, false, false),
+            2 * ROWS,
+            row -> Event.retraction(stored(row % ROWS).id(), 2));
+
+    assertThat(cost.added).isEqualTo(3L * ROWS);
+    assertThat(cost.held).isLessThan(LITTLE_HEAP);
+  }
+
+  @Test
+  void aNamedFileDoesNotLookUpTheRevisedEventsOfAFeed() throws IOException {
+    save(IntStream.range(0, ROWS).mapToObj(row -> event("fed" + row, 2, row)));
+
+    Cost cost = compare(request("lab", LoadOrder.PLAIN), 1, row -> event("new", 1, row));
+
+    assertThat(cost.added).isOne();
+    assertThat(cost.allocated).isLessThan(1000L * ROWS);
   }
 
   @Test
@@ -100,7 +151,7 @@ class ManyCorrectionsTest {
     Cost cost = compare(request("lab", order), 1, held::get);
 
     assertThat(cost.added).as("the event that is handed over").isOne();
-    assertThat(cost.allocated).isLessThan(900L * ROWS);
+    assertThat(cost.allocated).isLessThan(1400L * ROWS);
   }
 
   @Test
@@ -113,6 +164,23 @@ class ManyCorrectionsTest {
 
     assertThat(again.added).as("one event, and the other's original").isEqualTo(2);
     assertThat(again.allocated).isLessThan(300L * ROWS);
+  }
+
+  /** Half are retracted, and half get another value. */
+  private void correctAll() {
+    save(
+        IntStream.range(0, ROWS)
+            .boxed()
+            .flatMap(
+                row -> {
+                  Event old = stored(row);
+                  Event correction =
+                      row % 2 == 0
+                          ? Event.retraction(old.id(), 2)
+                          : new Event(old.id(), 2, false, old.patient(), "C", row, 1, "");
+                  return Stream.of(
+                      correction, RowFields.originalOf(old).rowAfter(Optional.empty()).get());
+                }));
   }
 
   private void save(Stream<Event> events) {

@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.storage.bulk.BulkManifest;
@@ -118,6 +119,18 @@ public final class PreparedBulk implements AutoCloseable {
     } finally {
       earlier.forEach(Segment::release);
     }
+  }
+
+  /** The ids that the load lists for removal, unless they are more than so many. */
+  @Decided
+  public synchronized Optional<Set<String>> removedIds(int most) {
+    List<Segment> lists = removal.lists();
+    return lists.stream().mapToLong(list -> list.rows).sum() > most
+        ? Optional.empty()
+        : Optional.of(
+            lists.stream()
+                .flatMap(list -> IntStream.range(0, list.rows).mapToObj(list::id))
+                .collect(Collectors.toSet()));
   }
 
   /** Whether the id is among those that the load lists for removal. */

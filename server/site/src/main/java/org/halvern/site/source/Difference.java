@@ -136,7 +136,8 @@ public final class Difference implements Closeable {
         var newcomers = new Newcomers(folder)) {
       KeptTables.requireFollows(request, stored);
       var shared =
-          BatchComparison.Shared.of(request, stored, store.patients(), twins, legacy, newcomers, holds);
+          BatchComparison.Shared.of(
+              request, stored, store.patients(), twins, legacy, newcomers, holds);
       stopIfIdsAreForgotten(shared.unloaded());
       gone = stored.new Marks();
       storedBytes = shared::heapBytes;

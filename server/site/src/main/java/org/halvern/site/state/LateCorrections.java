@@ -3,6 +3,7 @@ package org.halvern.site.state;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
@@ -31,14 +35,19 @@ import org.halvern.storage.SourceRows;
  * those that would have changed its outcome hold it up, so that it ends beside a steady feed.
  */
 public final class LateCorrections {
+  /** These take about 30 MB. */
+  static final int MOST_AT_ONCE = 20_000;
+
   private final SourceChange change;
   private final PreparedBulk bulk;
   private final EventStore store;
+  private final boolean mayBeAny;
+  private final SourceRows originals;
 
-  /** Each row with its correction. */
+  /** Some of the rows, each with its correction. */
   private final Map<Original, Event> listed = new HashMap<>();
 
-  private boolean hasWaitingPart;
+  private int count;
 
   /**
    * @param mayBeAny false if the source has had no correction since
@@ -47,30 +56,65 @@ public final class LateCorrections {
     this.change = change;
     this.bulk = bulk;
     this.store = store;
-    if (mayBeAny) {
-      find();
-    }
-  }
-
-  private void find() {
-    SourceRows originals =
+    this.mayBeAny = mayBeAny;
+    originals =
         SourceRows.named(SourceNames.correctionsOf(change.getSource()))
             .retractions()
-            .where(Original::isIn);
+            .tagged(Original.TAG)
+            .withId(id -> Original.idsIn(id).stream().skip(1).anyMatch(bulk::listsForRemoval));
+  }
+
+  /**
+   * Whether any batch of them passes a test, which finds it {@link #listed}. Replicas cut the
+   * batches differently, so the test must hold of all rows just if it does of one.
+   */
+  private boolean anyBatch(BooleanSupplier test) {
+    var passed = new AtomicBoolean();
+    count = 0;
+    listed.clear();
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
-      stored.scan(
-          originals,
-          stored.new Marks(),
-          _ -> true,
-          row ->
-              ofListed(row)
-                  .ifPresent(
-                      original ->
-                          correctionOf(original.id(), finder)
-                              .ifPresent(correction -> listed.put(original, correction))));
-      stored.scanWaiting(originals, row -> hasWaitingPart |= ofListed(row).isPresent());
+      Predicate<Row> note =
+          row -> {
+            ofListed(row).ifPresent(original -> note(original, finder));
+            if (listed.size() == MOST_AT_ONCE) {
+              passed.set(test.getAsBoolean());
+              listed.clear();
+            }
+            return !passed.get();
+          };
+      // A source's corrections add up for its life, and a delta removes few rows.
+      bulk.removedIds(MOST_AT_ONCE)
+          .ifPresentOrElse(
+              ids -> {
+                var _ = ids.stream().flatMap(id -> originalOf(id, finder).stream()).allMatch(note);
+              },
+              () -> stored.scanBornAfter(-1, originals, note));
     }
+    return passed.get() || (!listed.isEmpty() && test.getAsBoolean());
+  }
+
+  private Optional<Row> originalOf(String id, NewestRows.Finder finder) {
+    return finder
+        .find(Original.rowIdOf(id))
+        .filter(row -> originals.accepts(row.event().details()));
+  }
+
+  private void note(Original original, NewestRows.Finder finder) {
+    correctionOf(original.id(), finder)
+        .ifPresent(
+            correction -> {
+              listed.put(original, correction);
+              count++;
+            });
+  }
+
+  private boolean hasWaitingPart() {
+    var found = new AtomicBoolean();
+    try (NewestRows stored = store.newestRows()) {
+      stored.scanWaiting(originals, row -> ofListed(row).ifPresent(_ -> found.set(true)));
+    }
+    return found.get();
   }
 
   private Optional<Original> ofListed(Row row) {
@@ -82,13 +126,17 @@ public final class LateCorrections {
 
   /**
    * @param isSealed whether the command asks for the {@link #stops}, and shows them
+   * @param most more than so many hold it up in any case, since writes wait while they are judged
    */
-  boolean bearOnTheLoad(boolean isSealed) {
-    if (hasWaitingPart && change.getJudgesFields()) {
-      return true;
-    } else if (listed.isEmpty()) {
+  boolean bearOnTheLoad(boolean isSealed, int most) {
+    if (!mayBeAny) {
       return false;
     }
+    return (change.getJudgesFields() && hasWaitingPart())
+        || anyBatch(() -> listedBearOnIt(isSealed) || count > most);
+  }
+
+  private boolean listedBearOnIt(boolean isSealed) {
     bulk.registerPatients(store.patients());
     if (!change.getJudgesFields()) {
       return boreOnItInRelease04(isSealed);
@@ -142,6 +190,19 @@ public final class LateCorrections {
 
   /** For the rows that a sealed load of tables does not store again. */
   public List<String> stops(String site, Withdrawals withdrawals) {
+    List<String> stops = new ArrayList<>();
+    if (mayBeAny) {
+      var _ =
+          anyBatch(
+              () -> {
+                stops.addAll(stopsForListed(site, withdrawals));
+                return false;
+              });
+    }
+    return stops;
+  }
+
+  private List<String> stopsForListed(String site, Withdrawals withdrawals) {
     List<LeftRow> rows =
         listed.entrySet().stream()
             .filter(row -> !bulk.hasLive(row.getKey().id()))

@@ -358,7 +358,10 @@ public final class StagedLoads {
                     !name.equals(change.getSource()) && change.getCorrectedList().contains(name));
     if (isFenced) {
       return Optional.of(WriteApplier.tryAgain(SEALED));
-    } else if (lateCorrectionsOf(load).bearOnTheLoad(load.load().getHold().getSeals())) {
+    } else if (lateCorrectionsOf(load)
+        .bearOnTheLoad(
+            load.load().getHold().getSeals(),
+            format > Commands.SEVENTH_FORMAT ? LateCorrections.MOST_AT_ONCE : Integer.MAX_VALUE)) {
       return Optional.of(
           WriteApplier.tryAgain(
               "an event that it changes was corrected while the load ran; send it again"));

@@ -3,6 +3,7 @@ package org.halvern.site.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.site.Events.event;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import org.halvern.storage.NewestRows;
 import org.halvern.storage.StoreOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -192,6 +194,44 @@ class BoundedEntriesTest extends AppliedEntries {
     if (!where.equals("compacted after")) {
       assertThat(bytes).isLessThan(5L << 20);
     }
+  }
+
+  /** The load has an event of one patient, whose row may be any of the first or the last. */
+  @ParameterizedTest
+  @CsvSource({
+    "8, 20001, nobody, true",
+    "8, 20000, nobody, false",
+    "8, 10, p0, true",
+    "7, 30000, nobody, false",
+    "7, 30000, p0, true",
+    "7, 30000, p29999, true"
+  })
+  void lateCorrectionsAreJudgedInBatchesAndTooManyHaveTheLoadSentAgain(
+      int format, int corrected, String patient, boolean isSentAgain) throws IOException {
+    Details ofRow = Details.NONE.withTags(ImmutableSortedMap.of("table", "t")).withSource("omop");
+    List<Event> rows =
+        IntStream.range(0, corrected)
+            .mapToObj(n -> event("row%011d".formatted(n), 1, "p" + n).with(ofRow))
+            .toList();
+    load(rows);
+    SourceChange.Builder change =
+        SourceChange.newBuilder().setSource("omop").setRemoves(true).setComparedAt(position);
+    stage(
+        2,
+        change.setJudgesFields(true).setJudgesPatients(true).build(),
+        bulk -> {
+          rows.forEach(row -> bulk.remove(row.id()));
+          bulk.add(event("new", 1, patient).with(ofRow));
+        });
+    apply(
+        writes(
+            write(rows.stream().map(row -> Event.retraction(row.id(), 2)).toArray(Event[]::new))));
+
+    Verdict verdict = apply(format, Command.newBuilder().setAdoptLoad(2)).getFirst();
+
+    assertThat(verdict.getTryAgain().contains("corrected while the load ran"))
+        .isEqualTo(isSentAgain);
+    assertThat(verdict.hasStored()).isNotEqualTo(isSentAgain);
   }
 
   private void stageExtract(long comparedAt, List<Event> events) throws IOException {

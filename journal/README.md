@@ -95,6 +95,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [live-rows](live-rows.md): Live rows are read beside the base, and when they are merged into it.
 - [damage-under-a-running-node](damage-under-a-running-node.md): What queries read is copied into memory, and the rest is checked.
 - [regular-scans](regular-scans.md): Three background scans that grew with a site.
+- [a-site-with-a-past](a-site-with-a-past.md): What grew with ten years of files and corrections, and how it left the log.
 - [where-a-restart-goes](where-a-restart-goes.md): Where a restart's seconds go.
 
 ## Writes, snapshots and replication

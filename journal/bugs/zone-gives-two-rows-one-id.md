@@ -16,6 +16,6 @@
 
 **Cost.** An id still passes to its twin if the earlier row arrives later, or leaves. The load stops if that id is corrected. The first load of each source after the upgrade reads all its kept rows again.
 
-**Left.** An event file's rows without ids are still one event if they have one instant and content, since such a file is read as a stream.
+**Event files.** This fix left out their rows without ids, since such a file is read as a stream, and a model testing it showed the same loss there. That has [a fix of its own](date-and-evening-shared-an-id.md).
 
 **Tests.** `ZoneLawTest`, `ZonedDeltasTest`. The law's first run with more zones found that a skipped hour in London looked as if it were written in UTC.

@@ -101,9 +101,8 @@ record DataSetLoad(
       SiteSource.State now = shares.getFirst().before();
       PatientIds choice = deal || options.saysIds() || now.ids() == first.ids() ? said : now.ids();
       kept.noteIds(choice, sites.getFirst());
-      var renaming = Renaming.of(shares.getFirst().source(), replaced, choice);
-      PatientIdCheck ids =
-          closer.register(new PatientIdCheck(client, sites.getFirst(), choice, renaming));
+      var renaming = Renaming.of(shares.stream().map(SiteShare::source).toList(), replaced, choice);
+      PatientIdCheck ids = closer.register(new PatientIdCheck(client, sites, choice, renaming));
       List<String> afterDeal = stopsAfterDeal(data, shares.getFirst().source());
       Function<Intake, LoadOrder> order =
           read -> orderFor(data, read, choice, kept).withStops(afterDeal);

@@ -40,7 +40,10 @@ final class EventFileChecks implements Closeable {
     // An event file's ids are the network's pseudonyms unless the user says otherwise.
     ids =
         new PatientIdCheck(
-            gateways, site, choice == PatientIds.LOCAL ? choice : PatientIds.NETWORK, renaming);
+            gateways,
+            List.of(site),
+            choice == PatientIds.LOCAL ? choice : PatientIds.NETWORK,
+            renaming);
     needsGateway = renaming.isPossible();
     this.remarks = remarks;
   }

@@ -72,7 +72,7 @@ record EventFileLoad(
       Renaming renaming =
           named == null
               ? Renaming.none()
-              : Renaming.of(remembered.source(), options.insteadOf(), ids);
+              : Renaming.of(List.of(remembered.source()), options.insteadOf(), ids);
       LoadReport report = save(readable, names, source, ids, renaming, remarks);
       remembered.remember(ids);
       remarks.forEach(remark -> err.println(printable(remark)));

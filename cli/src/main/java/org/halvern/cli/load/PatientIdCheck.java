@@ -39,7 +39,7 @@ final class PatientIdCheck implements Closeable {
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
 
   private final HalvernClient client;
-  private final String site;
+  private final List<String> sites;
   private final PatientIds choice;
   private final Renaming renaming;
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
@@ -55,10 +55,10 @@ final class PatientIdCheck implements Closeable {
   /**
    * @param choice what the user has said, now or in an earlier load of the source
    */
-  PatientIdCheck(HalvernClient client, String site, PatientIds choice, Renaming renaming) {
+  PatientIdCheck(HalvernClient client, List<String> sites, PatientIds choice, Renaming renaming) {
     this.renaming = renaming;
     this.client = client;
-    this.site = site;
+    this.sites = sites;
     this.choice = choice;
   }
 
@@ -130,10 +130,19 @@ final class PatientIdCheck implements Closeable {
     asked.reset();
   }
 
+  /** An answer compares with all other sites, so for a deal two answers cover every site. */
   private void ask(BodyWriter ids) {
+    for (String site : sites) {
+      if (sites.indexOf(site) < 2 || !renaming.queryFor(site).isEmpty()) {
+        askAbout(site, ids);
+      }
+    }
+  }
+
+  private void askAbout(String site, BodyWriter ids) {
     JsonNode answer =
         client.uploadToGateway(
-            "/v1/sites/" + site + "/shared-ids" + renaming.query(), "text/plain", ids);
+            "/v1/sites/" + site + "/shared-ids" + renaming.queryFor(site), "text/plain", ids);
     renaming.note(answer);
     if (choice == PatientIds.LOCAL) {
       return;

@@ -1,8 +1,11 @@
 package org.halvern.cli.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.client.SiteSource;
@@ -11,22 +14,37 @@ import org.halvern.formats.source.SourceNames;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a load may give patients other names than its site had for them, and which withdrawals
+ * Whether a load may give patients other names than a site had for them, and which withdrawals
  * would then miss them. {@link PatientIdCheck} puts the question to a gateway.
  */
 final class Renaming {
-  private final String query;
+  /** For the sites at which it may, what to add to the question's URL. */
+  private final Map<String, String> queryBySite;
+
   private final Set<String> lines = new LinkedHashSet<>();
 
-  private Renaming(String query) {
-    this.query = query;
+  private Renaming(Map<String, String> queryBySite) {
+    this.queryBySite = queryBySite;
   }
 
   static Renaming none() {
-    return new Renaming("");
+    return new Renaming(Map.of());
   }
 
-  static Renaming of(SiteSource loaded, @Nullable String insteadOf, PatientIds choice) {
+  /**
+   * @param shares the source at each site that the load goes to
+   */
+  static Renaming of(List<SiteSource> shares, @Nullable String insteadOf, PatientIds choice) {
+    Map<String, String> queries = new HashMap<>();
+    for (SiteSource share : shares) {
+      queryAt(share, insteadOf, choice, /* isDealt= */ shares.size() > 1)
+          .ifPresent(query -> queries.put(share.site(), query));
+    }
+    return new Renaming(queries);
+  }
+
+  private static Optional<String> queryAt(
+      SiteSource loaded, @Nullable String insteadOf, PatientIds choice, boolean isDealt) {
     boolean isLocal = choice == PatientIds.LOCAL;
     boolean isSure =
         Stream.concat(Stream.of(loaded.name()), Stream.ofNullable(insteadOf))
@@ -37,9 +55,9 @@ final class Renaming {
             || (!loaded.state().holdsRows()
                 && loaded.namesAtSite().stream()
                     .anyMatch(name -> hadOtherIds(loaded.sibling(name), isLocal)));
-    return isPossible
-        ? new Renaming("?newIds=%s&renamesAll=%b".formatted(isLocal ? "local" : "network", isSure))
-        : none();
+    return Optional.of("?newIds=%s&renamesAll=%b".formatted(isLocal ? "local" : "network", isSure))
+        // After a change a site watches its own loads, but of a deal it sees only its share.
+        .filter(_ -> isPossible || (isDealt && loaded.hasChangedIds()));
   }
 
   private static boolean hadOtherIds(SiteSource source, boolean isLocal) {
@@ -51,12 +69,12 @@ final class Renaming {
   }
 
   boolean isPossible() {
-    return !query.isEmpty();
+    return !queryBySite.isEmpty();
   }
 
-  /** What to add to the question's URL. */
-  String query() {
-    return query;
+  /** What to add to the URL of the question about that site; empty if it renames nobody. */
+  String queryFor(String site) {
+    return queryBySite.getOrDefault(site, "");
   }
 
   synchronized void note(JsonNode answer) {
@@ -72,7 +90,7 @@ final class Renaming {
     return lines.isEmpty()
         ? List.of()
         : List.of(
-            "the site has had patients under other --ids, and withdrawn ones would return under their"
+            "a site has had patients under other --ids, and withdrawn ones would return under their"
                 + " new names. Have an admin settle these with 'halvern withdraw', and load again; or"
                 + " give --yes if they are other people:"
                 + indent

@@ -77,6 +77,12 @@ public record SiteSource(HalvernClient client, String site, String name, EventId
     return ClientJson.strings(client.callSite(site, "GET", "/v1/sources", null).path("sources"));
   }
 
+  /** Whether some load has given the source other ids than its patients had. */
+  public boolean hasChangedIds() {
+    return ClientJson.strings(client.callSite(site, "GET", "/v1/sources", null).path("changedIds"))
+        .contains(name);
+  }
+
   /** The digests of the FHIR records that the site has as merged away. */
   public List<String> mergedRecordsAtSite() {
     return ClientJson.strings(

@@ -147,6 +147,7 @@ public final class SiteNode implements AutoCloseable {
             node,
             writer,
             loader,
+            merges::sourcesWithChangedIds,
             ledgerClient.snapshots(),
             replica,
             settings.writeMemoryBytes(),

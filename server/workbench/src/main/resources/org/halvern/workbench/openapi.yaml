@@ -582,7 +582,7 @@ paths:
           description: The names, in order.
           content:
             application/json:
-              schema: {type: object, required: [sources], properties: {sources: {type: array, items: {type: string}}}}
+              schema: {type: object, required: [sources], properties: {sources: {type: array, items: {type: string}}, changedIds: {type: array, items: {type: string}, description: "Those that have changed `--ids`."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sources/{name}:
     get:

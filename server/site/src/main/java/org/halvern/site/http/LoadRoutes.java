@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -67,6 +68,7 @@ final class LoadRoutes {
   private final NodeContext node;
   private final String site;
   private final BulkLoader loader;
+  private final Supplier<Set<String>> changedIds;
   private final Snapshots snapshots;
   private final Supplier<FormerSpellings> spellings;
   private final BooleanSupplier hasSwitched;
@@ -75,6 +77,7 @@ final class LoadRoutes {
   LoadRoutes(
       NodeContext node,
       BulkLoader loader,
+      Supplier<Set<String>> changedIds,
       Snapshots snapshots,
       Supplier<FormerSpellings> spellings,
       BooleanSupplier hasSwitched,
@@ -82,6 +85,7 @@ final class LoadRoutes {
     this.node = node;
     this.site = node.self().requireSite();
     this.loader = loader;
+    this.changedIds = changedIds;
     this.snapshots = snapshots;
     this.spellings = spellings;
     this.hasSwitched = hasSwitched;
@@ -159,7 +163,10 @@ final class LoadRoutes {
   }
 
   private void list(Context request) {
-    Json.send(request, 200, Map.of("sources", loader.sourceNames()));
+    Json.send(
+        request,
+        200,
+        ImmutableMap.of("sources", loader.sourceNames(), "changedIds", changedIds.get()));
   }
 
   private void describe(Context request) {

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.halvern.formats.FormerReadings;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.ErrorCode;
@@ -59,6 +61,7 @@ public final class WriteRoutes {
       NodeContext node,
       EventWriter writer,
       BulkLoader loader,
+      Supplier<Set<String>> changedIds,
       Snapshots snapshots,
       Replica replica,
       long memoryBytes,
@@ -77,7 +80,13 @@ public final class WriteRoutes {
             .within(largeWork);
     this.loads =
         new LoadRoutes(
-            node, loader, snapshots, writer::formerSpellings, replica::hasSwitched, loadsAtOnce);
+            node,
+            loader,
+            changedIds,
+            snapshots,
+            writer::formerSpellings,
+            replica::hasSwitched,
+            loadsAtOnce);
   }
 
   public void serve() {

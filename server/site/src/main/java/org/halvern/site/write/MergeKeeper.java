@@ -1,14 +1,18 @@
 package org.halvern.site.write;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LoadOrder;
@@ -29,6 +33,7 @@ import org.halvern.site.source.LoadRequest;
 import org.halvern.site.source.LoadedMerges;
 import org.halvern.site.state.KeptMerges;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.Sources;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.SourceRows;
 import org.jspecify.annotations.Nullable;
@@ -210,6 +215,19 @@ public final class MergeKeeper {
         copied = now;
       }
     }
+  }
+
+  /** Those that have changed {@code --ids}, or have taken the place of one that has. */
+  public Set<String> sourcesWithChangedIds() {
+    Sources sources = state.contents().sources();
+    Set<String> changed = idChanges().stream().map(IdChange::getSource).collect(Collectors.toSet());
+    Set<String> names = new TreeSet<>(changed);
+    names.addAll(
+        Maps.filterValues(
+                sources.all(),
+                source -> !Collections.disjoint(source.getFormerNamesList(), changed))
+            .keySet());
+    return names;
   }
 
   private Set<IdChange> idChanges() {

@@ -6,3 +6,4 @@
 - **Fix.** [The veto stays with its request](../what-leaves-a-hospital.md).
 - **Cost.** One look at a set for each read of a body.
 - **Test.** `VetoUnderWayTest`, and `HeldLoadsTest.oneThatIsVetoedAfterItsLastByteIsDropped`.
+- **What the first fix missed.** A tester found that a write which waited for a leader was saved 5.7 s after the veto. `VetoedWritesTest` shows that.

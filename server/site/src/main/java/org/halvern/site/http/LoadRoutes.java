@@ -48,9 +48,9 @@ import org.halvern.site.write.BulkLoader.Extent;
 import org.halvern.site.write.ChangeRequest;
 import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.FormerSpellings;
-import org.halvern.site.write.LoadConsent;
 import org.halvern.site.write.LoadOutcome;
 import org.halvern.site.write.RequestId;
+import org.halvern.site.write.WriteConsent;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that load files, and that replace and take back what they loaded. */
@@ -346,7 +346,7 @@ final class LoadRoutes {
 
   private <T> T inTurn(Context request, Callable<T> work) throws IOException {
     Runnable consent = HospitalVeto.checkOf(request);
-    return loads.run(() -> LoadConsent.during(consent, work));
+    return loads.run(() -> WriteConsent.during(consent, work::call));
   }
 
   private static Extent extentIn(Context request) {

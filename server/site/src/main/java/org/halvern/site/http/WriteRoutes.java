@@ -22,6 +22,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Addressee;
 import org.halvern.node.http.ClientWatch;
+import org.halvern.node.http.HospitalVeto;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.rpc.Failures;
@@ -34,6 +35,7 @@ import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.FormerSpellings;
 import org.halvern.site.write.Receipt;
 import org.halvern.site.write.RequestId;
+import org.halvern.site.write.WriteConsent;
 import org.halvern.storage.CorruptStoreException;
 
 /** The routes that change a site's events. */
@@ -107,7 +109,12 @@ public final class WriteRoutes {
       if (!conflicts.isEmpty()) {
         throw loader.makeFinal(conflicts.getFirst(), id, loader.appliedPosition());
       }
-      Receipt receipt = writer.watching(body.events(), account, () -> save(body, id, deadline));
+      Runnable consent = HospitalVeto.checkOf(request);
+      Receipt receipt =
+          writer.watching(
+              body.events(),
+              account,
+              () -> WriteConsent.during(consent, () -> save(body, id, deadline)));
       if (replica.isLeader()) {
         request.header(Addressee.LEADER_HEADER, "true");
       }

@@ -188,6 +188,7 @@ public final class EventWriter {
     Logged logged =
         log.accepted(
             isLast -> {
+              awaitLeader(toLog);
               Command.Builder command =
                   Command.newBuilder().setPart(part.setWrite(attemptAt(write, isLast)));
               return events.bytes().size() < LARGE_BYTES
@@ -261,18 +262,44 @@ public final class EventWriter {
 
   /** The leader gathers the small writes of the whole site, which makes for fewer entries. */
   private Logged logWrite(Write write, Deadline deadline) {
+    if (write.getSerializedSize() <= MAX_FORWARDED_BYTES) {
+      return log.replica().callLeader(new SmallWrite(write), deadline.left());
+    }
+    awaitLeader(deadline);
     if (write.getEvents().size() >= LARGE_BYTES) {
       // On this thread, so that its bytes are held no longer than they are charged.
       return log.commitLarge(
           Command.newBuilder().setWrites(Writes.newBuilder().addWrites(write)), deadline);
     }
-    return write.getSerializedSize() <= MAX_FORWARDED_BYTES
-        ? log.replica().callLeader(new SmallWrite(write), deadline.left())
-        : logHere(write, deadline);
+    return logHere(write, deadline);
+  }
+
+  /** A proposal would wait for one too, but without asking for the hospital's consent again. */
+  private void awaitLeader(Deadline deadline) {
+    var anyLeader =
+        new LeaderCall<String>() {
+          @Override
+          public CompletableFuture<String> send(String leader, Duration timeout) {
+            return CompletableFuture.completedFuture(leader);
+          }
+
+          @Override
+          public String obstacleIn(String leader) {
+            return "";
+          }
+
+          @Override
+          public Duration pause() {
+            return LEADER_PAUSE;
+          }
+        };
+    var _ = log.replica().callLeader(anyLeader, deadline.left());
+    WriteConsent.require();
   }
 
   private final class SmallWrite implements LeaderCall<Logged> {
     private final Write write;
+    private boolean wasSent;
 
     SmallWrite(Write write) {
       this.write = write;
@@ -280,6 +307,13 @@ public final class EventWriter {
 
     @Override
     public CompletableFuture<Logged> send(String leader, Duration timeout) {
+      try {
+        WriteConsent.require();
+      } catch (Refusal vetoed) {
+        // An earlier attempt may have been logged, so its outcome is unknown.
+        throw wasSent ? new Refusal(Refusal.Kind.UNAVAILABLE, LATE) : vetoed;
+      }
+      wasSent = true;
       return log.siblings().isSelf(leader)
           ? CompletableFuture.completedFuture(logHere(write, Deadline.after(timeout)))
           : log.siblings().call(leader, FORWARD, write, timeout);

@@ -69,7 +69,7 @@ record LoadCommits(SiteLog log, SiteState state, MergeKeeper merges) {
     long copiedMillis = clock.elapsed().toMillis();
     try {
       onceStaged.run();
-      LoadConsent.require();
+      WriteConsent.require();
     } catch (Refusal refusal) {
       drop(loadId);
       throw refusal;

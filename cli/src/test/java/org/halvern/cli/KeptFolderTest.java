@@ -1,5 +1,6 @@
 package org.halvern.cli;
 
+import com.google.common.collect.ObjectArrays;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.KeptDataSets.described;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every release must open the folder that each earlier one has left, and give the same answers. */
 class KeptFolderTest {
+  private static final String OF_EARLIER_RELEASE = "were loaded by an earlier release";
   private static final Path ARCHIVES = Path.of("src/test/kept-folders");
   private static final String QUERY = "UNDER \"RX:1\" THEN WITHIN 90 DAYS \"LAB:1\" > 120";
 
@@ -99,7 +101,7 @@ class KeptFolderTest {
     assertThat(members()).isEqualTo(expected);
     assertThat(cluster.run("status", "--json").out().contains("An earlier release loaded"))
         .as("whether it has data sets to load again")
-        .isEqualTo(archive.endsWith("0.3.0.zip"));
+        .isEqualTo(archivesWithDataSets().contains(archive));
     assertThat(cluster.run("snapshots show").succeeded().out()).contains(old);
     assertThat(cluster.run("token list").succeeded().out()).contains("ada");
     assertThat(cluster.run("audit").succeeded().out()).contains("create-token");
@@ -121,6 +123,11 @@ class KeptFolderTest {
     assertThat(members()).isEqualTo(expected);
   }
 
+  private String notesOfAnswer(Object... options) {
+    Object[] words = ObjectArrays.concat(new Object[] {"--json", "\"*\""}, options, Object.class);
+    return cluster.run("query", words).succeeded().json().required("notes").toString();
+  }
+
   /** The upgrade's whole reload doubles nothing, revives nothing and undoes no correction. */
   @ParameterizedTest
   @MethodSource("archivesWithDataSets")
@@ -139,6 +146,8 @@ class KeptFolderTest {
     assertThat(Fate.RETRACTED.among(pinned)).hasSameSizeAs(Fate.UNTOUCHED.among(pinned));
     List<Event> corrections = Fate.CORRECTED.among(events(cluster));
     assertThat(corrections).isNotEmpty().hasSameSizeAs(Fate.UNTOUCHED.among(pinned));
+
+    assertThat(notesOfAnswer()).contains(OF_EARLIER_RELEASE);
 
     List<String> stops = new ArrayList<>();
     for (String format : KeptDataSets.SITES.keySet()) {
@@ -176,6 +185,12 @@ class KeptFolderTest {
     }
     assertThat(events(cluster)).containsExactlyInAnyOrderElementsOf(reloaded);
     assertThat(events(cluster, "--snapshot", old)).containsExactlyInAnyOrderElementsOf(pinned);
+    assertThat(notesOfAnswer("--snapshot", old)).contains(OF_EARLIER_RELEASE);
+    // Those of release 0.3.0 keep the note until an admin says that their deltas are loaded.
+    if (!isOf03) {
+      assertThat(notesOfAnswer()).doesNotContain(OF_EARLIER_RELEASE);
+      assertThat(cluster.run("status").out()).doesNotContain("An earlier release loaded");
+    }
 
     KeptDataSets.loadAfresh(cluster, KeptDataSets.SITES.keySet());
     assertThat(described(Fate.UNTOUCHED.among(reloaded)))

@@ -117,7 +117,7 @@ public record ClusterHealth(List<NodeReport> reports) {
         inNetwork().stream().flatMap(NodeReport::sourcesToLoadAgain).distinct().sorted().toList();
     if (!earlier.isEmpty()) {
       notes.add(
-          "An earlier release loaded these sources, so cohorts may be wrong until they are loaded again, as docs/upgrading.md says: %s. If one has had its whole extract and all later deltas, say so with 'halvern load --finish-reload'."
+          "An earlier release loaded these sources, so cohorts may be wrong until they are loaded again, as docs/upgrading.md says: %s. If one of release 0.3.0 or earlier has had its whole extract and all later deltas, say so with 'halvern load --finish-reload'."
               .formatted(String.join(", ", earlier)));
     }
     mixedReleases().ifPresent(notes::add);

@@ -192,6 +192,7 @@ public final class LoadRequest {
             .setSource(name)
             .setGeneration(source().getGeneration())
             .setIds(ids())
+            .setReadBy(isDataSet() ? order.version() : 0)
             .setKeepsIds(true)
             .setHoldsRepeats(true)
             .setJudgesRows(true)

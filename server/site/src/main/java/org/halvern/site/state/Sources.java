@@ -1,5 +1,6 @@
 package org.halvern.site.state;
 
+import org.halvern.formats.source.LoadOrder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -84,7 +85,30 @@ public final class Sources {
 
   /** Those that still have rows which an earlier release loaded. */
   Stream<String> ofEarlierReleases() {
-    return sources.keySet().stream().filter(name -> isOfEarlierRelease(get(name)));
+    return sources.keySet().stream()
+        .filter(name -> isOfEarlierRelease(get(name)) || isReadBefore(LoadOrder.VERSION, name));
+  }
+
+  private boolean isReadBefore(int version, String name) {
+    Source source = get(name);
+    return holdsRows(source) && source.getKeptChange() != 0 && source.getReadBy() < version;
+  }
+
+  /**
+   * A release's first load of a source sends all kept rows, so it mends whatever an earlier one has
+   * misread, lost or doubled. Before {@link #noteAdopted}.
+   */
+  void noteRead(long stamp, SourceChange change) {
+    String name = change.getSource();
+    int version = change.getReadBy();
+    if (version == 0 || (change.getUnkeptTablesCount() > 0 && isReadBefore(version, name))) {
+      return;
+    }
+    if (isReadBefore(version, name)
+        || change.getEmptiedList().stream().anyMatch(old -> isReadBefore(version, old))) {
+      readAgainAt = stamp;
+    }
+    sources.put(name, get(name).toBuilder().setReadBy(version).build());
   }
 
   /** Those whose reload may still lack the rows that deltas had brought. */

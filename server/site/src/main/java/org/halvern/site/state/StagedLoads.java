@@ -389,6 +389,9 @@ public final class StagedLoads {
           (load, outcome) -> {
             SourceChange change = load.load().getChange();
             if (outcome instanceof BatchOutcome.Applied applied) {
+              if (format > Commands.SEVENTH_FORMAT) {
+                sources.noteRead(stamp, change);
+              }
               sources.noteAdopted(stamp, change, applied.removed() > 0);
             }
             return finished.note(stamp, change, verdictOf.apply(outcome));

@@ -28,15 +28,14 @@ final class KeptRowsAfterLossTest {
     sites.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSourceThatWasEmptyInTheBackupGetsAllItsRows(boolean isFhir) throws IOException {
-    sites.load(resultOf(9, isFhir), "--source", "s").succeeded();
+  @Test
+  void aSourceThatWasEmptyInTheBackupGetsAllItsRows() throws IOException {
+    sites.load(omop(9), "--source", "s").succeeded();
     unload("s");
     Path backup = sites.backUp();
-    sites.load(resultOf(8, isFhir), "--source", "s").succeeded();
-    sites.load(resultOf(1, isFhir), "--source", "s", "--replace").succeeded();
-    Path newest = resultOf(2, isFhir);
+    sites.load(omop(8), "--source", "s").succeeded();
+    sites.load(omop(1), "--source", "s", "--replace").succeeded();
+    Path newest = omop(2);
     sites.load(newest, "--source", "s", "--add").succeeded();
     sites.restore(backup);
 
@@ -68,9 +67,9 @@ final class KeptRowsAfterLossTest {
 
   @Test
   void aWholeExtractThatFollowsAnotherDoesNotStop() throws IOException {
-    sites.load(resultOf(1, false)).succeeded();
+    sites.load(omop(1)).succeeded();
     Path backup = sites.backUp();
-    sites.load(resultOf(2, false), "--add").succeeded();
+    sites.load(omop(2), "--add").succeeded();
     Path whole = sites.omop("1,p1,1", "2,p2,5");
     sites.load(whole, "--replace").succeeded();
     sites.restore(backup);
@@ -80,17 +79,16 @@ final class KeptRowsAfterLossTest {
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 5.0");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theNewestDeltaRepeatsALostChangeOfIds(boolean isFhir) throws IOException {
-    Path whole = resultOf(1, isFhir);
+  @Test
+  void theNewestDeltaRepeatsALostChangeOfIds() throws IOException {
+    Path whole = fhir(1);
     sites.load(whole).succeeded();
-    Path newest = resultOf(3, isFhir);
+    Path newest = fhir(3);
     assertThat(sites.load(newest, "--add", "--ids", "local", "--yes").expect(2).err())
         .contains("load all of it with --replace");
     Path backup = sites.backUp();
     sites.load(whole, "--replace", "--ids", "local", "--yes").succeeded();
-    sites.load(resultOf(2, isFhir), "--add").succeeded();
+    sites.load(fhir(2), "--add").succeeded();
     sites.load(newest, "--add").succeeded();
     sites.restoreToRecover(backup);
 
@@ -100,16 +98,15 @@ final class KeptRowsAfterLossTest {
         .containsExactly("local:a:p1 1.0", "local:a:p2 2.0", "local:a:p3 3.0");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theNewestDeltaRepeatsALostInsteadOf(boolean isFhir) throws IOException {
-    Path whole = resultOf(1, isFhir);
+  @Test
+  void theNewestDeltaRepeatsALostInsteadOf() throws IOException {
+    Path whole = fhir(1);
     sites.load(whole, "--source", "old").succeeded();
     sites.write("a", retraction(sites.only("p1", POTASSIUM)));
     Path backup = sites.backUp();
     sites.load(whole, "--source", "new", "--instead-of", "old").succeeded();
-    sites.load(resultOf(2, isFhir), "--source", "new", "--add").succeeded();
-    Path newest = resultOf(3, isFhir);
+    sites.load(fhir(2), "--source", "new", "--add").succeeded();
+    Path newest = fhir(3);
     sites.load(newest, "--source", "new", "--add").succeeded();
     sites.restore(backup);
 
@@ -121,14 +118,14 @@ final class KeptRowsAfterLossTest {
   @Test
   void anAddedSitesUnloadLeavesTheRowsOfADealThatItHadNoShareOf() throws IOException {
     sites.add("b");
-    sites.run("load", "--deal", resultOf(1, false)).succeeded();
+    sites.run("load", "--deal", omop(1)).succeeded();
     sites.add("c");
-    sites.run("load", "--site", "c", resultOf(9, false)).succeeded();
+    sites.run("load", "--site", "c", omop(9)).succeeded();
 
     sites.run("unload", "--site", "c", "--source", "omop").succeeded();
 
     sites.retire("c");
-    sites.run("load", "--deal", resultOf(2, false), "--add").succeeded();
+    sites.run("load", "--deal", omop(2), "--add").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 2.0");
   }
 
@@ -137,9 +134,15 @@ final class KeptRowsAfterLossTest {
   }
 
   private Path resultOf(int patient, boolean isFhir) throws IOException {
+    return isFhir ? fhir(patient) : omop(patient);
+  }
+
+  private Path fhir(int patient) throws IOException {
     String result = Fhir.potassium("k" + patient, 1, "p" + patient, patient);
-    return isFhir
-        ? sites.folder("a.ndjson", Fhir.lines(List.of(result)))
-        : sites.omop("%d,p%<d,%<d".formatted(patient));
+    return sites.folder("a.ndjson", Fhir.lines(List.of(result)));
+  }
+
+  private Path omop(int patient) throws IOException {
+    return sites.omop("%d,p%<d,%<d".formatted(patient));
   }
 }

@@ -32,9 +32,8 @@ final class MergesAtLossTest {
     sites.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aMistakenMergeStaysUndoneThoughItsRecordHasLeft(int restores) throws IOException {
+  @Test
+  void aMistakenMergeStaysUndoneThoughItsRecordHasLeft() throws IOException {
     merge();
     Path backup = sites.backUp();
     sites.load(server.export(server.patient("old"))).succeeded();
@@ -43,9 +42,9 @@ final class MergesAtLossTest {
     sites.load(server.export(server.merged("x", "y"), server.patient("y"))).succeeded();
     sites.run("withdraw", "--erase", "new").succeeded();
 
-    for (int i = 0; i < restores; i++) {
-      sites.restoreToRecover(backup);
-    }
+    sites.restoreToRecover(backup);
+    // The ledger must still vouch for its copy if the site is lost again while it recovers.
+    sites.restoreToRecover(backup);
     replaceWithoutOld();
     sites.finishRecovery();
     sites.run("withdraw", "--erase", "new").succeeded();

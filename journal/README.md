@@ -137,6 +137,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [turns-of-an-admin](turns-of-an-admin.md): A late request of an admin cannot overrule a later one.
 - [a-site-that-recovers](a-site-that-recovers.md): A restored site stays out of answers until its lost loads are repeated.
 - [what-a-recovery-overlooked](what-a-recovery-overlooked.md): Four cases that those rules had left open.
+- [merges-after-a-restore](merges-after-a-restore.md): A restored site takes its merges from the ledger, and not from its backup.
 - [outages-of-an-ordinary-week](outages-of-an-ordinary-week.md): Needless outages that an operator met, and their remedies.
 
 ## Reading data sets

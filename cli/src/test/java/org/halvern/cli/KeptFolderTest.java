@@ -1,12 +1,12 @@
 package org.halvern.cli;
 
-import com.google.common.collect.ObjectArrays;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.KeptDataSets.described;
 import static org.halvern.cli.KeptDataSets.events;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

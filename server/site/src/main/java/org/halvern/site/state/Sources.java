@@ -1,6 +1,5 @@
 package org.halvern.site.state;
 
-import org.halvern.formats.source.LoadOrder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.halvern.formats.kept.ChangeIds;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.site.proto.Erasure;

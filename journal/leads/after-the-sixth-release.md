@@ -26,7 +26,7 @@ Models that had not written the code left these. None has a test. Those marked *
 - `VerdictCheck.hasOtherPatients` rests on one gateway's directory. A gateway with a wrong copy would make every replica that it asks stand aside, and so stop the site's writes.
 - `export --node` reads a replica's newest state, and no snapshot. Nobody has tried whether it obeys withdrawals and leaves out waiting parts.
 - Entries of format 7 are judged by the new rule. A write that 0.6.0 acknowledged between a purge and its rewrite may get another verdict on a replica that replays it.
-- With five ledger nodes, two machines gone for good and a restart of a third, nobody else has tried whether two empty folders end the wait.
+- *Seen:* with five ledger nodes, two machines gone for good and a restart of a third, starting both on empty folders ends the wait. The runbook allows only one, and nobody has worked out what two can lose.
 
 ## The workbench
 

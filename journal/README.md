@@ -119,6 +119,7 @@ Each file records one decision or measurement: the problem, the options with the
 - [a-leader-that-slept](a-leader-that-slept.md): A paused leader cannot commit with a replica that has forgotten.
 - [a-new-leader-at-once](a-new-leader-at-once.md): A ledger's leader that dies or hangs is replaced in about half a second.
 - [rolling-upgrades](rolling-upgrades.md): The order of an upgrade, and how a group switches formats.
+- [one-verdict-for-each-entry](one-verdict-for-each-entry.md): Applying an entry reads only what the log has decided, and a replica that differs stands aside.
 
 ## The ledger's recovery
 

@@ -27,6 +27,7 @@ import org.halvern.site.state.RowFields;
 import org.halvern.site.state.SiteNotes;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.StoreOptions;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,17 @@ class ManyCorrectionsTest {
 
     assertThat(again.added).as("one event, and the other's original").isEqualTo(2);
     assertThat(again.allocated).isLessThan(300L * ROWS);
+  }
+
+  @Test
+  @KnownBug("the heap that one row's load allocates")
+  void aSmallDataSetDoesNotReadTheCorrectionsOfAnother() throws IOException {
+    compare(dataSet("new", 0), 1, ManyCorrectionsTest::sent);
+    correctAll();
+
+    Cost cost = compare(dataSet("new", 0), 1, ManyCorrectionsTest::sent);
+
+    assertThat(cost.allocated).as("the heap that one row's load allocates").isLessThan(50L * ROWS);
   }
 
   /** Half are retracted, and half get another value. */

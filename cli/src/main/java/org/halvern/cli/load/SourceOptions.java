@@ -41,7 +41,7 @@ final class SourceOptions {
       names = "--instead-of",
       paramLabel = "SOURCE",
       description =
-          "Also retracts that source, in the same version. What the first release stored from data sets is 'legacy'.")
+          "Like --replace, and also retracts that source, in the same version. What the first release stored from data sets is 'legacy'.")
   private @Nullable String insteadOf;
 
   @Option(
@@ -114,7 +114,7 @@ final class SourceOptions {
   }
 
   Mode mode() {
-    return replace ? Mode.REPLACE : add ? Mode.ADD : Mode.UNSAID;
+    return add ? Mode.ADD : isOneVersion() ? Mode.REPLACE : Mode.UNSAID;
   }
 
   /** Null if the user named none. */

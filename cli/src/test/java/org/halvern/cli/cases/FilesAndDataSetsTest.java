@@ -105,6 +105,19 @@ final class FilesAndDataSetsTest {
         .doesNotContain("earlier release");
   }
 
+  @Test
+  void takingItsPlaceReplacesTheLoadsOwnSourceToo() throws IOException {
+    sites.load(sites.omop("1,p1,1", "2,p2,2", "3,p3,3")).succeeded();
+    sites.load(tagged(1, "e1", "e2", "e3"), "--source", "lab").succeeded();
+    sites.load(sites.file("id,patient,code,time", "x,p,X,2024-01-01"), "--source", "x").succeeded();
+    sites.load(tagged(1, "e4"), "--source", "interim").succeeded();
+
+    sites.load(tagged(1, "e1", "e2", "e4"), "--source", "lab", "--instead-of", "interim").succeeded();
+    assertThat(ids()).contains("e1", "e2", "e4").doesNotContain("e3");
+    sites.load(sites.omop("1,p1,1", "2,p2,2"), "--instead-of", "x", "--yes").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 2.0");
+  }
+
   private Path fhir(String... resources) throws IOException {
     List<String> all =
         Stream.concat(Stream.of(Fhir.patient("p1", 1, "")), Stream.of(resources)).toList();

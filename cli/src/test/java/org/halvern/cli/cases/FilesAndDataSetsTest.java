@@ -112,7 +112,9 @@ final class FilesAndDataSetsTest {
     sites.load(sites.file("id,patient,code,time", "x,p,X,2024-01-01"), "--source", "x").succeeded();
     sites.load(tagged(1, "e4"), "--source", "interim").succeeded();
 
-    sites.load(tagged(1, "e1", "e2", "e4"), "--source", "lab", "--instead-of", "interim").succeeded();
+    sites
+        .load(tagged(1, "e1", "e2", "e4"), "--source", "lab", "--instead-of", "interim")
+        .succeeded();
     assertThat(ids()).contains("e1", "e2", "e4").doesNotContain("e3");
     sites.load(sites.omop("1,p1,1", "2,p2,2"), "--instead-of", "x", "--yes").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 2.0");
